@@ -1,5 +1,8 @@
 package dev.weir.query;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.weir.core.job.FieldFormula;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
@@ -31,9 +34,11 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   private final int[] keyFields;
   private final Event fromKey;
   private KafkaRecord record;
+  private long paneMs = Long.MIN_VALUE;
 
   // By field.
   private final FieldComputation[] computations;
+  private final FieldFormula[] formulas;
   private final Object[] values;
   private final String[] failures;
   private final TextBuffer[] texts;
@@ -50,6 +55,10 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
         fields.stream()
             .map(field -> field.computation().orElse(null))
             .toArray(FieldComputation[]::new);
+    formulas =
+        Arrays.stream(computations)
+            .map(how -> how == null ? null : how.formula())
+            .toArray(FieldFormula[]::new);
     inputs =
         Arrays.stream(computations, first, computations.length)
             .flatMap(computation -> computation.formula().inputs().stream())
@@ -68,6 +77,14 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   public void beginBatch(long paneStartMs, KafkaRecord inHand) {
     record = inHand;
     members.beginBatch(paneStartMs, inHand);
+    if (paneStartMs != paneMs) {
+      paneMs = Long.MIN_VALUE;
+      Map<Object, Object> shared = new HashMap<>();
+      for (int field = first; field < formulas.length; field++) {
+        formulas[field] = computations[field].formula().inPane(paneStartMs, shared);
+      }
+      paneMs = paneStartMs;
+    }
   }
 
   @Override
@@ -167,7 +184,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     Field field = fields.get(index);
     String failure;
     try {
-      Object value = computations[index].formula().evaluate(values);
+      Object value = formulas[index].evaluate(values);
       boolean legal =
           value instanceof Long units
               ? units >= field.min() && units <= field.max()

@@ -210,7 +210,7 @@ public final class JobFile {
     };
   }
 
-  private static String topicName(JobFileYamlNode setting) {
+  static String topicName(JobFileYamlNode setting) {
     if (!TOPIC.matcher(setting.text()).matches()) {
       throw setting.wrong("use up to 200 letters, digits, dots, dashes and underscores.");
     }

@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.query.table.FollowedTable;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldReading;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 final class LookupTableSettingsParser {
 
   static final String TABLES = "tables";
+  static final String TOPIC = "topic";
   static final String CSV = "csv";
   static final String CSV_FILE = "csv_file";
 
@@ -27,18 +29,40 @@ final class LookupTableSettingsParser {
   static List<LookupTable> read(JobFileYamlNode file, JobFileRules rules) {
     return file.find(TABLES).stream()
         .flatMap(tables -> tables.entries().stream())
-        .map(entry -> table(entry, rules))
+        .map(entry -> entry.find(TOPIC).isPresent() ? followed(file, entry, rules) : table(entry, rules))
         .toList();
   }
 
+  private static LookupTable followed(
+      JobFileYamlNode file, JobFileYamlNode entry, JobFileRules rules) {
+    entry.allowOnly(TOPIC, "columns", "format", "schema", "schema_file", "message", "registry");
+    if (rules.isBeforeFormat4()) {
+      throw entry.wrong("a table can follow a topic only from format 4 on. Raise the job's format.");
+    }
+    JobFileYamlNode declared = entry.require("columns", "{id: {type: text}}");
+    List<Field> columns = FieldSettingsParser.read(declared, rules);
+    if (columns.stream().anyMatch(Field::isInHeader)) {
+      throw declared.wrong("a column is read from a record's value or key, not from a `header`.");
+    }
+    FollowedTable table =
+        new FollowedTable(
+            file.find("namespace").map(JobFile::topicName).orElse("weir"),
+            JobFile.name(entry),
+            JobFile.topicName(entry.require(TOPIC, "campaigns")),
+            EncodingSettingsParser.read(entry, columns, rules),
+            columns,
+            List.of());
+    return new LookupTable(table.name(), columns, List.of(), Optional.of(table));
+  }
+
   private static LookupTable table(JobFileYamlNode entry, JobFileRules rules) {
-    entry.allowOnly("columns", "rows", CSV, CSV_FILE);
+    entry.allowOnly("columns", "rows", CSV, CSV_FILE, TOPIC);
     List<Field> columns =
         FieldSettingsParser.readColumns(entry.require("columns", "{id: {type: text}}"));
     Optional<JobFileYamlNode> inline = entry.find("rows");
     Optional<JobFileYamlNode> csv = entry.find(CSV);
     if (inline.isPresent() == csv.isPresent() || entry.find(CSV_FILE).isPresent()) {
-      throw entry.wrong("a table needs just one of `rows`, `csv_file` and `csv`.");
+      throw entry.wrong("a table needs just one of `topic`, `rows`, `csv_file` and `csv`.");
     }
     List<List<Object>> rows = new ArrayList<>();
     for (List<String> cells :
@@ -51,7 +75,7 @@ final class LookupTableSettingsParser {
               .mapToObj(i -> checked(entry, number, columns.get(i), cells.get(i)))
               .toList());
     }
-    return new LookupTable(JobFile.name(entry), columns, List.copyOf(rows));
+    return new LookupTable(JobFile.name(entry), columns, List.copyOf(rows), Optional.empty());
   }
 
   private static List<List<String>> inlineCells(JobFileYamlNode rows, List<Field> columns) {

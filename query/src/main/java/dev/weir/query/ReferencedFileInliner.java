@@ -29,6 +29,8 @@ final class ReferencedFileInliner {
             .orElse(List.of())) {
       changed |=
           inline(table, LookupTableSettingsParser.CSV_FILE, LookupTableSettingsParser.CSV, jobFile);
+      changed |=
+          inline(table, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
     }
     return changed ? file.yaml() : text;
   }

@@ -1,5 +1,6 @@
 package dev.weir.core.job;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -33,6 +34,16 @@ public interface FieldFormula {
   /** False only if it is known to have a value for every event. */
   default boolean mayFail() {
     return true;
+  }
+
+  /**
+   * The formula for the events of one pane, which differs only if it reads a table that changes. It
+   * may wait for that table's rows, and throws if they cannot be had.
+   *
+   * @param shared empty for a pane's first field; later ones find there what earlier ones left
+   */
+  default FieldFormula inPane(long startMs, Map<Object, Object> shared) {
+    return this;
   }
 
   /** The same without the rows of any lookup table. It must not be evaluated. */

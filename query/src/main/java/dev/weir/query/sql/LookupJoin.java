@@ -1,5 +1,11 @@
 package dev.weir.query.sql;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.Optional;
+import dev.weir.query.table.FollowedCellFormula;
+import dev.weir.query.table.FollowedRowProbe;
+import dev.weir.query.table.FollowedTable;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
@@ -92,12 +98,34 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     List<String> key = columns.stream().map(table.columnNames()::get).sorted().toList();
     String name = "the row of " + table.name() + " by " + String.join(" and ", key);
     String ofProbe = scope.schema().rules().isBeforeFormat4() ? "" : name;
-    LookupJoinProbe formula =
-        LookupJoinProbe.index(ofProbe, table, columns, inputs, scope.schema().fields());
-    Field row = Field.integer(name, 0, table.rows().size()).asOptional();
+    Optional<FollowedRowProbe> followed =
+        table.followed().map(each -> probe(each, columns, inputs, scope));
+    FieldFormula formula =
+        followed.isPresent()
+            ? followed.get()
+            : LookupJoinProbe.index(ofProbe, table, columns, inputs, scope.schema().fields());
+    int mostRows = followed.isPresent() ? Integer.MAX_VALUE : table.rows().size();
+    Field row = Field.integer(name, 0, mostRows).asOptional();
     int rowField =
         scope.schema().add(row.computedBy(new FieldComputation(formula, Condition.ALWAYS)));
-    return new LookupJoin(table, alias, rowField, join.isLeft());
+    LookupTable joined =
+        new LookupTable(
+            table.name(), table.columns(), table.rows(), followed.map(FollowedRowProbe::table));
+    return new LookupJoin(joined, alias, rowField, join.isLeft());
+  }
+
+  /** Its key is in the order of the columns, so that joins which differ only in that share rows. */
+  private static FollowedRowProbe probe(
+      FollowedTable table, List<Integer> columns, List<Integer> inputs, FieldResolver scope) {
+    List<Integer> order =
+        IntStream.range(0, columns.size())
+            .boxed()
+            .sorted(Comparator.comparing(columns::get))
+            .toList();
+    return new FollowedRowProbe(
+        table.by(order.stream().map(columns::get).toList()),
+        order.stream().map(inputs::get).toList(),
+        order.stream().map(part -> scope.field(inputs.get(part)).scale()).toList());
   }
 
   private static LookupTable tableOf(Join join, SqlTableSchema schema) {
@@ -172,6 +200,9 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
 
   /** The computed field that holds one of the table's columns. */
   Field field(int column) {
+    if (table.followed().isPresent()) {
+      return FollowedCellFormula.field(table.followed().get(), rowField, column, outer);
+    }
     return new LookupColumnFormula(
             rowField, table.columns().get(column), table.valuesOf(column), outer)
         .asField();

@@ -1,15 +1,16 @@
 package dev.weir.query.sql;
 
+import java.util.Optional;
+import dev.weir.query.table.FollowedTable;
 import dev.weir.core.job.Field;
 import java.util.List;
 
 /**
- * A small table whose rows are part of the job, so that every node, replay and recount sees the
- * same ones.
+ * A table whose rows are part of the job, or else come from a topic.
  *
  * @param rows each has a value for each column: text, a {@code Long} of units, or null
  */
-public record LookupTable(String name, List<Field> columns, List<List<Object>> rows) {
+public record LookupTable(String name, List<Field> columns, List<List<Object>> rows, Optional<FollowedTable> followed) {
 
   List<String> columnNames() {
     return columns.stream().map(Field::name).toList();

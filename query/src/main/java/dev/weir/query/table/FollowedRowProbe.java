@@ -1,0 +1,54 @@
+package dev.weir.query.table;
+
+import dev.weir.core.job.FieldFormula;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The version of a followed table's row that an event matches, or null.
+ *
+ * @param inputs the event's fields that equal the table's key columns
+ * @param scales those fields' scales
+ * @param rows null until it is given a pane
+ */
+public record FollowedRowProbe(
+    FollowedTable table, List<Integer> inputs, List<Integer> scales, TableRows rows, long paneMs)
+    implements FieldFormula {
+
+  public FollowedRowProbe(FollowedTable table, List<Integer> inputs, List<Integer> scales) {
+    this(table, List.copyOf(inputs), List.copyOf(scales), null, 0);
+  }
+
+  @Override
+  public FieldFormula inPane(long startMs, Map<Object, Object> shared) {
+    TableRows found =
+        (TableRows) shared.computeIfAbsent(table, any -> RowsOfPanes.find(table, startMs));
+    return new FollowedRowProbe(table, inputs, scales, found, startMs);
+  }
+
+  @Override
+  public Object evaluate(Object[] fields) {
+    Object[] key = new Object[inputs.size()];
+    for (int part = 0; part < key.length; part++) {
+      Object value = fields[inputs.get(part)];
+      key[part] = value instanceof Long units ? inUnitsOfColumn(part, units) : value;
+      if (key[part] == null) {
+        return null; // In SQL a null equals nothing.
+      }
+    }
+    int version = rows.find(RowCells.spell(key), paneMs);
+    return version == TableRows.NONE ? null : (Object) (long) version;
+  }
+
+  /** Null if the column can have no such value. */
+  private String inUnitsOfColumn(int part, long units) {
+    int excess = scales.get(part) - table.columns().get(table.keyColumns().get(part)).scale();
+    try {
+      return Long.toString(
+          excess == 0 ? units : BigDecimal.valueOf(units, excess).longValueExact());
+    } catch (ArithmeticException tooManyDigits) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.query.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.FieldReading;
+import dev.weir.core.job.Job;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A lookup table that follows a topic, as one join sees it.
+ *
+ * @param namespace the job's
+ * @param keyColumns the columns by which the join finds a row; none until the table is joined
+ */
+public record FollowedTable(
+    String namespace,
+    String name,
+    String topic,
+    Encoding encoding,
+    List<Field> columns,
+    List<Integer> keyColumns) {
+
+  /** Those that a job's queries join. */
+  public static List<FollowedTable> of(Job job) {
+    return job.fields().stream()
+        .flatMap(field -> field.computation().stream())
+        .map(FieldComputation::formula)
+        .filter(FollowedRowProbe.class::isInstance)
+        .map(probe -> ((FollowedRowProbe) probe).table())
+        .distinct()
+        .toList();
+  }
+
+  public FollowedTable by(List<Integer> otherKeyColumns) {
+    return new FollowedTable(
+        namespace, name, topic, encoding, columns, List.copyOf(otherKeyColumns));
+  }
+
+  /**
+   * The same for tables that make the same rows of the same records. It names the topic with their
+   * history, so no later build may spell it otherwise.
+   */
+  public String id() {
+    String meaning =
+        List.of(
+                topic,
+                encoding.kind().name(),
+                encoding.schema().orElse(""),
+                encoding.message().orElse(""),
+                keyColumns,
+                columns.stream().map(FollowedTable::meaning).collect(joining(";")))
+            .toString();
+    return UUID.nameUUIDFromBytes(meaning.getBytes(UTF_8)).toString().substring(24);
+  }
+
+  private static String meaning(Field column) {
+    FieldReading how = column.reading();
+    return List.of(
+            column.path(),
+            column.type().word(),
+            column.scale(),
+            column.min(),
+            column.max(),
+            column.values(),
+            column.optional(),
+            how.unit().word(),
+            how.zone().getId(),
+            how.nullIf(),
+            how.rounds())
+        .toString();
+  }
+}

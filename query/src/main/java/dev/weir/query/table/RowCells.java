@@ -1,0 +1,71 @@
+package dev.weir.query.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.aggregate.GroupNames;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+
+/**
+ * A row as bytes. It is spelt as a {@linkplain GroupNames group's name} is, but a cell may also be
+ * bad, which is one more byte that UTF-8 never uses.
+ */
+final class RowCells {
+
+  /** A cell whose value is missing or illegal. Any other is a {@code String} or null. */
+  static final Object BAD = new Object();
+
+  private static final byte BAD_MARK = (byte) 0xFD;
+
+  private RowCells() {}
+
+  static byte[] spell(Object[] cells) {
+    ByteArrayOutputStream row = new ByteArrayOutputStream();
+    for (Object cell : cells) {
+      if (cell instanceof String text) {
+        row.writeBytes(text.getBytes(UTF_8));
+        row.write(GroupNames.END);
+      } else {
+        row.write(cell == null ? GroupNames.NULL : BAD_MARK);
+      }
+    }
+    return row.toByteArray();
+  }
+
+  /** Where the cell begins that comes so many after the one at a place. */
+  static int skip(byte[] rows, int start, int cells) {
+    int at = start;
+    for (int left = cells; left > 0; at++) {
+      left -= Byte.compareUnsigned(rows[at], BAD_MARK) >= 0 ? 1 : 0;
+    }
+    return at;
+  }
+
+  static Object cell(byte[] rows, int start, int column) {
+    int from = skip(rows, start, column);
+    int mark = skip(rows, from, 1) - 1;
+    if (rows[mark] == GroupNames.END) {
+      return new String(rows, from, mark - from, UTF_8);
+    }
+    return rows[mark] == BAD_MARK ? BAD : null;
+  }
+
+  /** Some cells of a row, as a row of their own. */
+  static byte[] project(byte[] row, List<Integer> columns) {
+    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    for (int column : columns) {
+      int from = skip(row, 0, column);
+      part.write(row, from, skip(row, from, 1) - from);
+    }
+    return part.toByteArray();
+  }
+
+  static boolean hasBad(byte[] row) {
+    for (byte each : row) {
+      if (each == BAD_MARK) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,234 @@
+package dev.weir.query.table;
+
+import dev.weir.core.aggregate.FlatArrays;
+import dev.weir.core.aggregate.GroupColumn;
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Supplier;
+
+/**
+ * The rows that a table has had, in flat arrays. A <i>version</i> is one row for a span of time.
+ * Those with the same join key form a chain from the newest, so if two records claim a key, the
+ * later has it for as long as it lasts. Record keys and join keys share one dictionary, since they
+ * are mostly the same bytes. A row takes its key, its cells and about 60 bytes.
+ *
+ * <p>One thread changes an instance, and only for panes that nobody reads yet. Any thread may call
+ * {@link #find} and {@link #cell}, which take no lock unless a change is under way.
+ */
+public final class TableRows {
+
+  static final int NONE = -1;
+
+  private static final long FOR_EVER = Long.MAX_VALUE;
+  private static final int BYTES_OF_VERSION = 2 * Long.BYTES + 4 * Integer.BYTES;
+
+  private final FollowedTable table;
+  private final StampedLock lock = new StampedLock();
+  private final GroupDictionary keys = new GroupDictionary();
+
+  // By key: a version plus one.
+  private int[] newestOfJoinKey = {};
+  private int[] latestOfRecordKey = {};
+
+  // By version.
+  private long[] fromMs = {};
+  private long[] toMs = {};
+  private int[] older = {};
+  private int[] recordKeys = {};
+  private int[] starts = {};
+  private int[] rooms = {};
+
+  private byte[] cells = {};
+  private int cellBytes;
+  private int versions;
+  private volatile int rows;
+  private volatile int badRows;
+
+  public TableRows(FollowedTable table) {
+    this.table = table;
+  }
+
+  /** The version that a join key has in a pane, or {@link #NONE}. */
+  int find(byte[] joinKey, long paneMs) {
+    return read(
+        () -> {
+          int key = keys.find(joinKey);
+          int version = key == GroupDictionary.ABSENT ? NONE : newestOfJoinKey[key] - 1;
+          while (version != NONE && (paneMs < fromMs[version] || paneMs >= toMs[version])) {
+            version = Math.min(older[version], version - 1); // Ends even if the read is torn.
+          }
+          return version;
+        });
+  }
+
+  /** As {@link RowCells#cell}. */
+  Object cell(int version, int column) {
+    return read(() -> RowCells.cell(cells, starts[version], column));
+  }
+
+  private <T> T read(Supplier<T> reading) {
+    long stamp = lock.tryOptimisticRead();
+    try {
+      T found = reading.get();
+      if (lock.validate(stamp)) {
+        return found;
+      }
+    } catch (IndexOutOfBoundsException torn) {
+      // It saw the arrays in the middle of a change.
+    }
+    stamp = lock.readLock();
+    try {
+      return reading.get();
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  public void apply(List<RowChange> changes) {
+    long stamp = lock.writeLock();
+    try {
+      changes.forEach(this::apply);
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  private void apply(RowChange change) {
+    int current = currentOf(change.recordKey());
+    byte[] before = current == NONE ? null : cellsOf(current);
+    byte[] after = change.cells();
+    if (Arrays.equals(before, after)) {
+      return;
+    }
+    count(before, -1);
+    count(after, 1);
+    int recordKey = number(withEnd(change.recordKey()));
+    int latest = latestOfRecordKey[recordKey] - 1;
+    long sinceMs =
+        latest == NONE
+            ? change.fromMs()
+            : Math.max(change.fromMs(), current == NONE ? toMs[latest] : fromMs[latest]);
+    int joinKey = after == null ? NONE : number(RowCells.project(after, table.keyColumns()));
+    if (current != NONE
+        && after != null
+        && fromMs[current] == sinceMs
+        && newestOfJoinKey[joinKey] - 1 == current) {
+      write(current, after); // No pane has seen what it held.
+      return;
+    }
+    if (current != NONE) {
+      toMs[current] = sinceMs;
+    }
+    if (after != null) {
+      write(addVersion(recordKey, joinKey, sinceMs), after);
+    }
+  }
+
+  private void count(byte[] row, int sign) {
+    if (row != null) {
+      int all = rows + sign;
+      int bad = badRows + (RowCells.hasBad(row) ? sign : 0);
+      rows = all;
+      badRows = bad;
+    }
+  }
+
+  private int number(byte[] key) {
+    int number = keys.add(key);
+    newestOfJoinKey = FlatArrays.reserve(newestOfJoinKey, keys.size());
+    latestOfRecordKey = FlatArrays.reserve(latestOfRecordKey, keys.size());
+    return number;
+  }
+
+  private int addVersion(int recordKey, int joinKey, long sinceMs) {
+    int version = versions++;
+    fromMs = FlatArrays.reserve(fromMs, versions);
+    toMs = FlatArrays.reserve(toMs, versions);
+    older = FlatArrays.reserve(older, versions);
+    recordKeys = FlatArrays.reserve(recordKeys, versions);
+    starts = FlatArrays.reserve(starts, versions);
+    rooms = FlatArrays.reserve(rooms, versions);
+    fromMs[version] = sinceMs;
+    toMs[version] = FOR_EVER;
+    older[version] = newestOfJoinKey[joinKey] - 1;
+    recordKeys[version] = recordKey;
+    newestOfJoinKey[joinKey] = latestOfRecordKey[recordKey] = version + 1;
+    return version;
+  }
+
+  private void write(int version, byte[] row) {
+    if (row.length > rooms[version]) {
+      starts[version] = cellBytes;
+      rooms[version] = row.length;
+      cellBytes = Math.addExact(cellBytes, row.length);
+      if (cellBytes > cells.length) {
+        cells = Arrays.copyOf(cells, GroupColumn.grown(cells.length, cellBytes));
+      }
+    }
+    System.arraycopy(row, 0, cells, starts[version], row.length);
+  }
+
+  /** A record key is spelt as a join key of one text would be. */
+  private static byte[] withEnd(byte[] recordKey) {
+    byte[] name = Arrays.copyOf(recordKey, recordKey.length + 1);
+    name[recordKey.length] = GroupNames.END;
+    return name;
+  }
+
+  private int currentOf(byte[] recordKey) {
+    int key = keys.find(withEnd(recordKey));
+    int latest = key == GroupDictionary.ABSENT ? NONE : latestOfRecordKey[key] - 1;
+    return latest != NONE && toMs[latest] == FOR_EVER ? latest : NONE;
+  }
+
+  private byte[] cellsOf(int version) {
+    int start = starts[version];
+    return Arrays.copyOfRange(cells, start, RowCells.skip(cells, start, table.columns().size()));
+  }
+
+  /** The row that a record key has after every change so far, or null. */
+  public byte[] rowOf(byte[] recordKey) {
+    int current = currentOf(recordKey);
+    return current == NONE ? null : cellsOf(current);
+  }
+
+  /** They are numbered from 0 in the order in which they came. */
+  public int versions() {
+    return versions;
+  }
+
+  /** A version as a change that states it again, or null if it has ended. */
+  public RowChange restate(int version) {
+    if (toMs[version] != FOR_EVER) {
+      return null;
+    }
+    byte[] name = keys.names().copyOf(recordKeys[version]);
+    return new RowChange(Arrays.copyOf(name, name.length - 1), cellsOf(version), fromMs[version]);
+  }
+
+  /** How many rows it has after every change so far. For any thread. */
+  public int rows() {
+    return rows;
+  }
+
+  /** How many of those have a bad cell. For any thread. */
+  public int badRows() {
+    return badRows;
+  }
+
+  /** What its versions would take with no room to grow. */
+  long usedBytes() {
+    return cellBytes + (long) BYTES_OF_VERSION * versions;
+  }
+
+  /** The heap that it takes. */
+  public long bytes() {
+    return keys.bytes()
+        + 2L * Integer.BYTES * newestOfJoinKey.length
+        + (long) BYTES_OF_VERSION * fromMs.length
+        + cells.length;
+  }
+}

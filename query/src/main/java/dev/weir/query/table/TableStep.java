@@ -1,0 +1,86 @@
+package dev.weir.query.table;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One record of a table's {@linkplain TableHistory history}.
+ *
+ * @param after the offset of the step that it follows, or {@link #NO_OFFSET}
+ * @param chapter the latest whole chapter before this step
+ * @param begins whether it is the first step of a chapter
+ * @param completesFromMs if it makes that chapter whole, the first time for which that holds; or
+ *     else {@link #NEVER}
+ * @param settledMs no later step changes the rows of a pane that starts at or before this time
+ * @param source how far the table's topic has been copied, with these changes
+ */
+public record TableStep(
+    long after,
+    Chapter chapter,
+    boolean begins,
+    long completesFromMs,
+    long settledMs,
+    SourceReach source,
+    List<RowChange> changes) {
+
+  public static final long NO_OFFSET = -1;
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final int VERSION = 1;
+
+  /**
+   * A place from which the history can be read.
+   *
+   * @param fromMs the first time for which it holds; {@link #NEVER} in place of a chapter, while
+   *     the first is being written at or after this offset
+   */
+  public record Chapter(long offset, long fromMs) {
+    public boolean isWhole() {
+      return fromMs != NEVER;
+    }
+  }
+
+  /**
+   * How far a table's topic has been copied.
+   *
+   * @param offsets the next to copy, by partition
+   * @param freshMs every change that could be read at this time has been copied
+   * @param sweeps whether rows are yet to be deleted that the topic no longer has
+   */
+  public record SourceReach(String topicId, List<Long> offsets, long freshMs, boolean sweeps) {
+    public static final SourceReach NOTHING = new SourceReach("", List.of(), 0, false);
+  }
+
+  public byte[] toBytes() {
+    WireWriter out = new WireWriter().number(VERSION).word(after);
+    out.number(chapter.offset).word(chapter.fromMs).flag(begins).word(completesFromMs);
+    out.word(settledMs).text(source.topicId).list(source.offsets, (next, to) -> to.number(next));
+    out.number(source.freshMs).flag(source.sweeps);
+    return out.list(changes, TableStep::write).seal();
+  }
+
+  private static void write(RowChange change, WireWriter out) {
+    out.bytes(change.recordKey()).flag(change.cells() != null);
+    if (change.cells() != null) {
+      out.bytes(change.cells());
+    }
+    out.number(change.fromMs());
+  }
+
+  public static Optional<TableStep> parse(byte[] bytes) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? in.last(read(in)) : null);
+  }
+
+  private static TableStep read(WireReader in) {
+    return new TableStep(
+        in.word(),
+        new Chapter(in.number(), in.word()),
+        in.flag(),
+        in.word(),
+        in.word(),
+        new SourceReach(in.text(), in.list(WireReader::number), in.number(), in.flag()),
+        in.list(from -> new RowChange(from.bytes(), from.flag() ? from.bytes() : null, from.number())));
+  }
+}
