@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.cli.author.JobTrial;
+import dev.weir.cli.author.TableTrial;
 import dev.weir.cli.author.TopicSample;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -101,7 +102,11 @@ final class ApplyCommand implements Callable<Integer> {
       return 0;
     }
     if (given != null && !isForced && !given.equals(history.latest().jobFile())) {
-      tryOnRecentEvents(settings, JobFile.parse(given), history.latest().job());
+      Job next = JobFile.parse(given);
+      try (TableTrial tables = new TableTrial(settings, next)) {
+        tables.report().forEach(System.err::println);
+        tryOnRecentEvents(settings, next, history.latest().job());
+      }
     }
     String jobFile = given != null ? given : earlierFile(history);
     JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat, seam());

@@ -9,6 +9,7 @@ import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.recount.MissingSchemaCheck;
+import dev.weir.engine.table.PastRows;
 import dev.weir.kafka.KafkaSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,7 @@ final class BillOptions {
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
     SchemaArchive.restore(settings, history);
+    PastRows.offer(settings, history);
     SchemaArchive.doNotWaitForFormerRegistries(history);
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
     List<ExactTotals> totals = source.totalsOf(settings, history, bill);

@@ -2,6 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.cli.author.JobExplanation;
 import dev.weir.cli.author.JobTrial;
+import dev.weir.cli.author.TableTrial;
 import dev.weir.cli.author.TopicSample;
 import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
@@ -37,6 +38,13 @@ final class CheckCommand implements Callable<Integer> {
     if (kafka == null) {
       return 0;
     }
+    try (TableTrial tables = new TableTrial(kafka.connect(), parsed)) {
+      tables.report().forEach(out::println);
+      return tryOnEvents(parsed, out);
+    }
+  }
+
+  private int tryOnEvents(Job parsed, PrintWriter out) {
     var sample =
         TopicSample.take(
             kafka.connect(), parsed.topic(), TopicSample.USUAL_EVENTS, /* waits= */ true);

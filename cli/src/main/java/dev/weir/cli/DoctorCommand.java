@@ -14,6 +14,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.query.JobFile;
+import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -84,6 +85,9 @@ final class DoctorCommand implements Callable<Integer> {
     if (manifest.flatMap(running -> running.job().encoding().registry()).isPresent()) {
       own.add(TopicSpec.ofSchemas(topics));
     }
+    manifest.stream()
+        .flatMap(running -> FollowedTable.of(running.job()).stream())
+        .forEach(table -> own.add(TopicSpec.ofTable(topics, table.id())));
     List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));
     ClusterFacts facts;

@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import dev.weir.core.compose.Composer;
 import dev.weir.core.job.Job;
+import dev.weir.query.table.FollowedTable;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -88,7 +89,7 @@ public record HeapBudget(
 
   /** What one of the readers' or mergers' uses may take. */
   public long bytes(HeapShare share, Job job) {
-    Set<HeapShare> uses = uses(job.recounts() != Job.Recounts.OFF, job.composes());
+    Set<HeapShare> uses = uses(job);
     long leftBytes = usableBytes() - gatewayBytes() - cutsBytes();
     long besideComposersBytes = leftBytes - (merges ? composersBytes(job) : 0);
     long leastBytes = Math.max(heapBytes / 8, Math.min(leftBytes, LEAST_BESIDE_COMPOSERS_BYTES));
@@ -101,9 +102,7 @@ public record HeapBudget(
     return gatewayBytes()
         + cutsBytes()
         + (merges ? composersBytes(job) : 0)
-        + uses(job.recounts() != Job.Recounts.OFF, job.composes()).stream()
-            .mapToLong(share -> bytes(share, job))
-            .sum();
+        + uses(job).stream().mapToLong(share -> bytes(share, job)).sum();
   }
 
   /** The rest is for code, the job's files, events in hand and the collector. */
@@ -121,6 +120,14 @@ public record HeapBudget(
     uses.add(HeapShare.CUTS);
     uses.addAll(serves ? OF_GATEWAY : Set.of());
     return cutToFit(share, uses, usableBytes());
+  }
+
+  private Set<HeapShare> uses(Job job) {
+    Set<HeapShare> uses = uses(job.recounts() != Job.Recounts.OFF, job.composes());
+    if ((reads || merges) && !FollowedTable.of(job).isEmpty()) {
+      uses.add(HeapShare.LOOKUP_TABLES);
+    }
+    return uses;
   }
 
   private Set<HeapShare> uses(boolean recounts, boolean composes) {

@@ -9,18 +9,33 @@ import java.util.Objects;
  *
  * @param doubts those that wait for an operator
  * @param slowClocks the brokers whose clocks are well behind the others'
+ * @param tables those that follow a topic
  */
-public record InputFindings(List<InputDoubt> doubts, List<SlowClock> slowClocks) {
+public record InputFindings(
+    List<InputDoubt> doubts, List<SlowClock> slowClocks, List<Table> tables) {
 
-  public static final InputFindings NONE = new InputFindings(List.of(), List.of());
+  public static final InputFindings NONE = new InputFindings(List.of(), List.of(), List.of());
 
   /** A broker's clock is behind by at least so much. */
   public record SlowClock(int broker, long behindMs) {}
+
+  /** A lookup table, as one node has it. */
+  public record Table(String name, String topic, int rows, int badRows, TableState state) {}
+
+  /** Whether a table's rows can be used. */
+  public enum TableState {
+    CURRENT,
+    TOPIC_DELETED,
+    /** Nobody has recorded the rows of the present pane, or this node cannot read that. */
+    UNKNOWN,
+    TOO_LARGE
+  }
 
   /** A status record may have been written by anybody, so nulls are passed over. */
   public InputFindings {
     doubts = present(doubts);
     slowClocks = present(slowClocks);
+    tables = present(tables);
   }
 
   private static <T> List<T> present(List<T> items) {

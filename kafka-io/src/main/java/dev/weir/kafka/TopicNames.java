@@ -171,6 +171,11 @@ public record TopicNames(String namespace, int jobVersion) {
     return namespace + ".schemas";
   }
 
+  /** The history of a lookup table that follows a topic, by the table's id. */
+  public String table(String id) {
+    return namespace + ".table-" + id;
+  }
+
   /** The day's sums, which gateways save so that a new one can start from them. */
   public String sums() {
     return namespace + ".sums";
@@ -217,6 +222,7 @@ public record TopicNames(String namespace, int jobVersion) {
         || ofComposers().contains(topic)
         || topic.equals(cuts())
         || topic.equals(schemas())
+        || topic.startsWith(table(""))
         || topic.startsWith(clock() + "-");
   }
 

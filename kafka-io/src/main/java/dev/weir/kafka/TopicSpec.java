@@ -86,6 +86,13 @@ public record TopicSpec(
     return compacted(topics.schemas(), 1).flushed();
   }
 
+  /** A followed table's. Its chapters last a day, and must outlive the results that need them. */
+  public static TopicSpec ofTable(TopicNames topics, String id) {
+    return keptFor(Duration.ofDays(9), topics.table(id), 1)
+        .flushed()
+        .preferring("segment.ms", Long.toString(Duration.ofDays(1).toMillis()));
+  }
+
   public static List<TopicSpec> all(TopicNames topics, int shards, boolean byArrival) {
     List<TopicSpec> all = new ArrayList<>(unsharded(topics, byArrival));
     all.addAll(sharded(topics, shards));

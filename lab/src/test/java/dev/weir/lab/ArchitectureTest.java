@@ -135,7 +135,7 @@ class ArchitectureTest {
             "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event"
                 + notEventTimeSettings
                 + "|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile|binary\\.(ProtoSchemaParser|SavedSchema)\\.)"
-                + "|engine\\.(?!JobManifest|JobHistory|block\\.JsonRows\\.|SchemaArchive\\.)|kafka\\.(?!(JobVersionHeader|JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
+                + "|engine\\.(?!JobManifest|JobHistory|block\\.JsonRows\\.|SchemaArchive\\.|table\\.PastRows\\.offerOrGuess\\()|kafka\\.(?!(JobVersionHeader|JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()
         .resideInAPackage("dev.weir.tools.verify..")

@@ -1,14 +1,12 @@
 package dev.weir.query;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.weir.core.job.FieldFormula;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.BadFields;
 import dev.weir.query.format.FullEventReader;
@@ -16,7 +14,9 @@ import dev.weir.query.format.LargeEvents;
 import dev.weir.query.format.TextBuffer;
 import dev.weir.query.message.InvalidEventMessages;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 

@@ -4,11 +4,15 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.sample.DecodeGate;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.RegistryDecoder;
 import dev.weir.query.binary.SchemaReadyBatchGate;
 import dev.weir.query.binary.ValidatingBinaryEventReader;
 import dev.weir.query.json.JsonEventReader;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.TableReadyGate;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,7 +77,14 @@ public final class Decoders {
   }
 
   /** Passes the batches that a decoder can read without waiting. One thread then owns it. */
-  public static Predicate<EventBatch> decodableNow(Job job) {
+  public static DecodeGate decodableNow(Job job) {
+    Predicate<EventBatch> hasSchemas = hasSchemas(job);
+    DecodeGate gate = (batch, windowMs) -> hasSchemas.test(batch);
+    List<FollowedTable> tables = FollowedTable.of(job);
+    return tables.isEmpty() ? gate : new TableReadyGate(tables, gate);
+  }
+
+  private static Predicate<EventBatch> hasSchemas(Job job) {
     return job.encoding()
         .registry()
         .<Predicate<EventBatch>>map(SchemaReadyBatchGate::new)

@@ -1,6 +1,5 @@
 package dev.weir.query;
 
-import dev.weir.query.table.FollowedTable;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldReading;
@@ -9,6 +8,7 @@ import dev.weir.query.format.FieldValues;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.sql.LookupTable;
 import dev.weir.query.table.CsvTable;
+import dev.weir.query.table.FollowedTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,9 @@ final class LookupTableSettingsParser {
   static List<LookupTable> read(JobFileYamlNode file, JobFileRules rules) {
     return file.find(TABLES).stream()
         .flatMap(tables -> tables.entries().stream())
-        .map(entry -> entry.find(TOPIC).isPresent() ? followed(file, entry, rules) : table(entry, rules))
+        .map(
+            entry ->
+                entry.find(TOPIC).isPresent() ? followed(file, entry, rules) : table(entry, rules))
         .toList();
   }
 
@@ -37,7 +39,8 @@ final class LookupTableSettingsParser {
       JobFileYamlNode file, JobFileYamlNode entry, JobFileRules rules) {
     entry.allowOnly(TOPIC, "columns", "format", "schema", "schema_file", "message", "registry");
     if (rules.isBeforeFormat4()) {
-      throw entry.wrong("a table can follow a topic only from format 4 on. Raise the job's format.");
+      throw entry.wrong(
+          "a table can follow a topic only from format 4 on. Raise the job's format.");
     }
     JobFileYamlNode declared = entry.require("columns", "{id: {type: text}}");
     List<Field> columns = FieldSettingsParser.read(declared, rules);

@@ -13,6 +13,7 @@ import dev.weir.core.job.ShardFields;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
+import dev.weir.query.table.FollowedTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,11 @@ public final class JobExplanation {
                 ? "The job reads topic %s in panes of %s, and adds those into each query's windows."
                 : "The job reads topic %s in windows of %s.")
             .formatted(job.topic(), duration(job.windowLengthMs())));
+    for (FollowedTable table : FollowedTable.of(job)) {
+      lines.add(
+          "Table %s follows topic %s. A change is seen within two %s."
+              .formatted(table.name(), table.topic(), job.composes() ? "panes" : "windows"));
+    }
     lines.add("Every measure is exact while nodes have the CPU to decode every event.");
     String source =
         job.keyGivesStratum()

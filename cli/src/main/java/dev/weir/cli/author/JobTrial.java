@@ -13,6 +13,7 @@ import dev.weir.core.job.Validity;
 import dev.weir.query.Decoders;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.message.InvalidEventMessages;
+import dev.weir.query.table.FollowedRowProbe;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,6 +164,10 @@ public final class JobTrial {
     if (illFormed > 0) {
       lines.add("%s cannot be read at all: %s.".formatted(share(illFormed), whyIllFormed));
     }
+    fields.stream()
+        .filter(JobTrial::isFollowedRow)
+        .map(each -> "%s of the events find %s.".formatted(share(each.found), each.field.name()))
+        .forEach(lines::add);
     job.queries().stream()
         .filter(query -> !isTooMany(leftOut(query)))
         .map(this::leavesOut)
@@ -170,6 +175,11 @@ public final class JobTrial {
     return String.join(
         "\n",
         lines.stream().map(line -> line.replaceAll("\\p{Cntrl}", "?").stripTrailing()).toList());
+  }
+
+  private static boolean isFollowedRow(FieldTrial each) {
+    return each.field.computation().stream()
+        .anyMatch(how -> how.formula() instanceof FollowedRowProbe);
   }
 
   /** Empty if the job suits these events. */

@@ -1,7 +1,7 @@
 package dev.weir.core.job;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
 

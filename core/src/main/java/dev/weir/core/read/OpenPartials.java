@@ -97,9 +97,15 @@ final class OpenPartials {
     source = ids.getAsLong();
   }
 
+  /** See {@link dev.weir.core.sample.DecodeGate#holds}. */
+  boolean holds(long windowMs) {
+    return scanners.decodableNow.holds(windowMs);
+  }
+
   /** Whether a cursor is to read a batch, and not leave it unread. */
   boolean mayRead(PartitionCursor cursor, EventBatch batch) {
-    boolean reads = cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
+    boolean reads =
+        cursor.gaps < MOST_GAPS && scanners.decodableNow.passes(batch, cursor.windowMs());
     if (!reads) { // It took time all the same.
       cursor.timeShare.read(batch.nextOffset() - batch.baseOffset());
       scanners.throughput.count(batch.events(), 0);

@@ -239,6 +239,9 @@ public final class PartitionCursor {
     if (batch.isSound() ? !closeBefore(batch, nowMs) : isDone()) {
       return false;
     }
+    if (partials.holds(windowMs)) {
+      return false;
+    }
     boolean beforeWindow = isAtStart() && (!batch.isSound() || batch.timestampMs() < windowMs);
     boolean unread = !beforeWindow && batch.isSound() && !partials.mayRead(this, batch);
     if (unread) {
@@ -654,6 +657,6 @@ public final class PartitionCursor {
   }
 
   boolean isParked(long nowMs) {
-    return nowMs < parkedUntilMs || isHeld();
+    return nowMs < parkedUntilMs || isHeld() || partials.holds(windowMs);
   }
 }

@@ -4,6 +4,7 @@ import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.DecodeGate;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.SampleAllocation;
@@ -16,7 +17,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
 
 /**
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
@@ -51,11 +51,11 @@ public final class Reader {
       boolean keepsOrder,
       Outbox outbox,
       LongSupplier ids,
-      Predicate<EventBatch> decodableNow) {
+      DecodeGate decodableNow) {
 
     /** For events that can always be decoded. */
     public Setup(BatchScanner.Setup scanning, boolean keepsOrder, Outbox outbox, LongSupplier ids) {
-      this(scanning, keepsOrder, outbox, ids, batch -> true);
+      this(scanning, keepsOrder, outbox, ids, (batch, windowMs) -> true);
     }
   }
 

@@ -3,13 +3,12 @@ package dev.weir.core.read;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BatchScanner;
-import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.DecodeGate;
 import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.PpsReservoir;
 import dev.weir.core.sample.SampleAllocation;
 import dev.weir.core.sample.SamplingStage;
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
 
 /** Lends scanners to a reader's open windows, and counts what they all read. */
 final class ScannerPool implements SampleAllocation {
@@ -31,7 +30,7 @@ final class ScannerPool implements SampleAllocation {
   final ThroughputEstimator throughput = new ThroughputEstimator();
 
   final SamplingWarmUp warmUp;
-  final Predicate<EventBatch> decodableNow;
+  final DecodeGate decodableNow;
 
   private final BatchScanner.Setup setup;
   private final ArrayDeque<BatchScanner> spare = new ArrayDeque<>();
@@ -60,7 +59,7 @@ final class ScannerPool implements SampleAllocation {
   long decoded;
   long stragglers;
 
-  ScannerPool(BatchScanner.Setup setup, Predicate<EventBatch> decodableNow, boolean maySample) {
+  ScannerPool(BatchScanner.Setup setup, DecodeGate decodableNow, boolean maySample) {
     this.decodableNow = decodableNow;
     this.setup = setup;
     warmUp = new SamplingWarmUp(setup, maySample);

@@ -16,7 +16,8 @@ public enum UnrecountableReason {
       "a broker with a slow clock stamped events inside a pane that was already final, so"
           + " only a correction can have them"),
   /** Only a bill gives this reason. Nodes wait for the doubt to be accepted. */
-  IN_DOUBT(InputDoubt.CAUSE);
+  IN_DOUBT(InputDoubt.CAUSE),
+  ROWS_GONE("the history of a lookup table no longer has the rows that it had then");
 
   private final String explanation;
 

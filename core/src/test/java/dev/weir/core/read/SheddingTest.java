@@ -340,7 +340,12 @@ class SheddingTest {
         };
     Reader reader =
         new Reader(
-            new Reader.Setup(Toy.scanning(Toy.COMPILED), false, outbox, () -> ++ids, decodable));
+            new Reader.Setup(
+                Toy.scanning(Toy.COMPILED),
+                false,
+                outbox,
+                () -> ++ids,
+                (batch, windowMs) -> decodable.test(batch)));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       reader.assign(partition, new Checkpoint(window(0), 0, true, window(0)));
     }

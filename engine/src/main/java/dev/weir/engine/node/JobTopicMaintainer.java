@@ -10,6 +10,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicPolicyProbe;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -93,6 +94,9 @@ final class JobTopicMaintainer {
     ensure(topics, TopicSpec.sharded(topics, version.shards()));
     if (job.encoding().registry().isPresent()) {
       ensure(topics, List.of(TopicSpec.ofSchemas(topics)));
+    }
+    for (FollowedTable table : FollowedTable.of(job)) {
+      ensure(topics, List.of(TopicSpec.ofTable(topics, table.id())));
     }
     if (job.composes()) {
       ensure(topics, TopicSpec.ofComposers(topics, version.shards()));

@@ -10,6 +10,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.node.JobVersionPipelines.Total;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.engine.table.NodeTables;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.log.BrokerClient;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -45,6 +46,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   private final List<String> roles;
   private final ReaderCpuBudget cpu;
   private final JobVersionPipelines pipelines;
+  private final NodeTables tables;
   private final IntSupplier asksFor;
 
   private Future<?> lastReport = CompletableFuture.completedFuture(null);
@@ -62,7 +64,9 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
       List<String> roles,
       ReaderCpuBudget cpu,
       JobVersionPipelines pipelines,
+      NodeTables tables,
       IntSupplier asksFor) {
+    this.tables = tables;
     this.context = context;
     this.roles = roles;
     this.cpu = cpu;
@@ -195,7 +199,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         asksFor.getAsInt(),
         Runtime.getRuntime().maxMemory(),
         BrokerClient.fetchQuotasOfThisProcess(),
-        new InputFindings(replicas().doubts(), context.clock().slowClocks()));
+        new InputFindings(replicas().doubts(), context.clock().slowClocks(), tables.findings()));
   }
 
   private static double totalOf(Map<String, Long> quotas) {

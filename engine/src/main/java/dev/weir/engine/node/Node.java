@@ -20,10 +20,12 @@ import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.late.LateMarkTask;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.table.NodeTables;
 import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.ProbeClient;
+import dev.weir.query.table.FollowedTable;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -80,6 +82,7 @@ public final class Node implements AutoCloseable {
   private final PeriodicChecks checks = new PeriodicChecks(failure);
   private JobHistoryFollower history;
   private LogClock clock;
+  private NodeTables tables;
   private KafkaSoundness soundness;
   private NoteAndCloseReportSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
@@ -146,6 +149,7 @@ public final class Node implements AutoCloseable {
       keepSchemas(kafka, retrier);
       NodeContext context =
           context(options, admin, bootstrap.ownTopics(), producer, meters, retrier);
+      keepTables(context, retrier);
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
       checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", repairs::check);
@@ -160,6 +164,17 @@ public final class Node implements AutoCloseable {
           JobTopicWatcher.EVERY_MS, "Checking the job topic", () -> watcher.check(() -> {}));
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
+  }
+
+  private void keepTables(NodeContext context, StartupRetrier retrier) {
+    tables = new NodeTables(context);
+    closers.push(tables::close);
+    checks.every(NodeTables.EVERY_MS, "Checking which tables the job has", tables::check);
+    for (FollowedTable table : FollowedTable.of(context.compiled().job())) {
+      retrier.waitFor(
+          "the rows of table %s, from topic %s".formatted(table.name(), table.topic()),
+          () -> tables.require(table));
+    }
   }
 
   private void keepSchemas(KafkaSettings kafka, StartupRetrier retrier) {
@@ -243,7 +258,7 @@ public final class Node implements AutoCloseable {
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     MetricsAndStatusReporter nodeMetrics =
-        new MetricsAndStatusReporter(context, roles, cpu, pipelines, request::asksFor);
+        new MetricsAndStatusReporter(context, roles, cpu, pipelines, tables, request::asksFor);
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
   }

@@ -16,10 +16,12 @@ import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.ShardLedgers;
+import dev.weir.engine.table.PastRows;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.query.Decoders;
+import dev.weir.query.table.RowsOfPanes;
 import java.nio.BufferUnderflowException;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +72,14 @@ public final class Replay implements AutoCloseable {
   public static void run(
       KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Listener listener) {
     SchemaArchive.restore(kafka, history);
+    RowsOfPanes.Offer tables = PastRows.offer(kafka, history);
+    try (tables) {
+      runVersions(kafka, history, fromMs, toMs, listener);
+    }
+  }
+
+  private static void runVersions(
+      KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Listener listener) {
     ComposedReplay composed = new ComposedReplay(kafka, history, fromMs, toMs, listener);
     for (JobManifest version : history.between(composed.panesFromMs(), composed.panesToMs())) {
       try (Replay replay = new Replay(kafka, history, version, composed)) {

@@ -13,6 +13,7 @@ import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
+import dev.weir.engine.table.RowsGoneException;
 import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -115,7 +116,11 @@ final class PartitionFeeder implements AutoCloseable {
       EventBatch batch = fetched.remove();
       requireTimeOf(batch);
       lastEpoch = batch.leaderEpoch();
-      read.take(batch);
+      try {
+        read.take(batch);
+      } catch (RowsGoneException e) {
+        read.fail(UnrecountableReason.ROWS_GONE);
+      }
       if (System.nanoTime() > untilNs) {
         return;
       }

@@ -10,6 +10,7 @@ import dev.weir.gateway.health.Trouble.Severity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The rules of {@link TroubleDetector} about what nodes have found in the input. */
@@ -36,7 +37,59 @@ public final class InputTroubleDetector {
         .flatMap(each -> each.slowClocks().stream())
         .forEach(clock -> behindMs.merge(clock.broker(), clock.behindMs(), Math::max));
     behindMs.forEach((broker, ms) -> troubles.add(slowClock(job, broker, ms)));
+    findings.stream()
+        .flatMap(each -> each.tables().stream())
+        .filter(table -> table.state() != null)
+        .flatMap(table -> ofTable(table).stream())
+        .filter(
+            trouble ->
+                troubles.stream().map(Trouble::headline).noneMatch(trouble.headline()::equals))
+        .forEachOrdered(troubles::add);
     return troubles;
+  }
+
+  private static Optional<Trouble> ofTable(InputFindings.Table table) {
+    String subject = "table " + table.name();
+    String unread = "Until then its windows miss input. They are recounted afterwards.";
+    return Optional.ofNullable(
+        switch (table.state()) {
+          case TOO_LARGE ->
+              new Trouble(
+                  Cause.NODE,
+                  Severity.ALARM,
+                  subject,
+                  "Table %s does not fit in a node".formatted(table.name()),
+                  "That node reads no events until it is started again. " + unread,
+                  "Give nodes a larger heap, as with WEIR_JAVA_OPTS=-Xmx8g, or declare fewer columns.");
+          case UNKNOWN ->
+              new Trouble(
+                  Cause.KAFKA,
+                  Severity.ALARM,
+                  subject,
+                  "The rows of table %s are not known".formatted(table.name()),
+                  "The job reads no events until it has caught up with topic %s. %s"
+                      .formatted(table.topic(), unread),
+                  "See that the topic exists and that nodes may read it. Their logs give the error.");
+          case TOPIC_DELETED ->
+              new Trouble(
+                  Cause.BAD_INPUT,
+                  Severity.WARNING,
+                  subject,
+                  "Topic %s has been deleted".formatted(table.topic()),
+                  "Table %s keeps the %,d rows that it had.".formatted(table.name(), table.rows()),
+                  "Make the topic again and fill it. Its rows will replace those.");
+          case CURRENT ->
+              table.badRows() == 0
+                  ? null
+                  : new Trouble(
+                      Cause.BAD_INPUT,
+                      Severity.WARNING,
+                      subject,
+                      "Table %s has bad rows".formatted(table.name()),
+                      "%,d of its %,d rows have a missing or illegal value. Events that need one are invalid."
+                          .formatted(table.badRows(), table.rows()),
+                      "'weir check --bootstrap' shows one. Write those rows again.");
+        });
   }
 
   /** One for each stretch of time, with the command that accepts it. */

@@ -5,6 +5,7 @@ import dev.weir.core.job.Field;
 import dev.weir.query.expression.ExpressionException;
 import dev.weir.query.expression.ScalarExpressionCompiler;
 import dev.weir.query.message.SpellingSuggestions;
+import dev.weir.query.table.FollowedCellFormula;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
@@ -77,7 +78,10 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
   boolean isColumn(int index) {
     return field(index)
         .computation()
-        .map(c -> c.formula() instanceof LookupColumnFormula)
+        .map(
+            c ->
+                c.formula() instanceof LookupColumnFormula
+                    || c.formula() instanceof FollowedCellFormula)
         .orElse(true);
   }
 

@@ -1,21 +1,21 @@
 package dev.weir.query.sql;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Optional;
-import dev.weir.query.table.FollowedCellFormula;
-import dev.weir.query.table.FollowedRowProbe;
-import dev.weir.query.table.FollowedTable;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.FieldFormula;
 import dev.weir.query.message.SpellingSuggestions;
+import dev.weir.query.table.FollowedCellFormula;
+import dev.weir.query.table.FollowedRowProbe;
+import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
 import net.sf.jsqlparser.schema.Column;

@@ -23,7 +23,8 @@ public record FollowedRowProbe(
   @Override
   public FieldFormula inPane(long startMs, Map<Object, Object> shared) {
     TableRows found =
-        (TableRows) shared.computeIfAbsent(table, any -> RowsOfPanes.find(table, startMs));
+        (TableRows)
+            shared.computeIfAbsent(table, any -> RowsOfPanes.finderOf(table).find(table, startMs));
     return new FollowedRowProbe(table, inputs, scales, found, startMs);
   }
 

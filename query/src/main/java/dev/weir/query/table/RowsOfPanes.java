@@ -13,6 +13,18 @@ public final class RowsOfPanes {
   /** Gives rows among which are those of a pane. It may wait, and throws if they cannot be had. */
   public interface Finder {
     TableRows find(FollowedTable table, long paneMs);
+
+    /** It never waits. */
+    default Readiness readiness(FollowedTable table, long paneMs) {
+      return Readiness.READY;
+    }
+  }
+
+  /** Whether a pane's rows can be had at once, later or never. */
+  public enum Readiness {
+    READY,
+    AWAITED,
+    GONE
   }
 
   /** Lasts until it is closed. */
@@ -42,7 +54,7 @@ public final class RowsOfPanes {
     return offer;
   }
 
-  static TableRows find(FollowedTable table, long paneMs) {
+  static Finder finderOf(FollowedTable table) {
     return OFFERS.stream()
         .filter(offer -> offer.namespace.equals(table.namespace()))
         .findFirst()
@@ -51,7 +63,6 @@ public final class RowsOfPanes {
                 new SetupException(
                     "Table %s follows a topic, which this command does not read."
                         .formatted(table.name())))
-        .finder
-        .find(table, paneMs);
+        .finder;
   }
 }

@@ -22,7 +22,7 @@ public final class TableHistory {
   /** Less is not worth a chapter. */
   private static final long LEAST_GROWTH_BYTES = 4 << 20;
 
-  private record Whole(Chapter chapter, TableRows rows, long firstBytes) {}
+  private record Whole(Chapter chapter, TableRows rows, long firstBytes, long sinceMs) {}
 
   /** It changes at once, so that no pane is looked for in a chapter that has ended before it. */
   private record View(Whole current, Whole previous, long settledMs) {}
@@ -32,7 +32,7 @@ public final class TableHistory {
   private final boolean staysInChapter;
   private volatile View view = new View(null, null, Long.MIN_VALUE);
   private long lastOffset = TableStep.NO_OFFSET;
-  private SourceReach source = SourceReach.NOTHING;
+  private volatile SourceReach source = SourceReach.NOTHING;
   private boolean hasEnded;
 
   // The chapter that is not yet whole, if there is one.
@@ -75,7 +75,7 @@ public final class TableHistory {
       if (!hasEnded) {
         previous = current;
         var chapter = new Chapter(growingOffset, step.completesFromMs());
-        current = new Whole(chapter, growing, growing.usedBytes());
+        current = new Whole(chapter, growing, growing.usedBytes(), step.settledMs());
         growing = null;
       }
     }
@@ -110,6 +110,11 @@ public final class TableHistory {
   /** What the next step is to say of the latest whole chapter. */
   public Chapter chapter() {
     return view.current == null ? new Chapter(startOffset, TableStep.NEVER) : view.current.chapter;
+  }
+
+  /** About when the latest whole chapter became so, or 0. */
+  public long wholeSinceMs() {
+    return view.current == null ? 0 : view.current.sinceMs;
   }
 
   public long lastOffset() {

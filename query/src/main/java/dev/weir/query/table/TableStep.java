@@ -48,16 +48,18 @@ public record TableStep(
    * @param offsets the next to copy, by partition
    * @param freshMs every change that could be read at this time has been copied
    * @param sweeps whether rows are yet to be deleted that the topic no longer has
+   * @param isAbsent whether the topic has been deleted
    */
-  public record SourceReach(String topicId, List<Long> offsets, long freshMs, boolean sweeps) {
-    public static final SourceReach NOTHING = new SourceReach("", List.of(), 0, false);
+  public record SourceReach(
+      String topicId, List<Long> offsets, long freshMs, boolean sweeps, boolean isAbsent) {
+    public static final SourceReach NOTHING = new SourceReach("", List.of(), 0, false, false);
   }
 
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).word(after);
     out.number(chapter.offset).word(chapter.fromMs).flag(begins).word(completesFromMs);
     out.word(settledMs).text(source.topicId).list(source.offsets, (next, to) -> to.number(next));
-    out.number(source.freshMs).flag(source.sweeps);
+    out.number(source.freshMs).flag(source.sweeps).flag(source.isAbsent);
     return out.list(changes, TableStep::write).seal();
   }
 
@@ -80,7 +82,8 @@ public record TableStep(
         in.flag(),
         in.word(),
         in.word(),
-        new SourceReach(in.text(), in.list(WireReader::number), in.number(), in.flag()),
-        in.list(from -> new RowChange(from.bytes(), from.flag() ? from.bytes() : null, from.number())));
+        new SourceReach(in.text(), in.list(WireReader::number), in.number(), in.flag(), in.flag()),
+        in.list(
+            from -> new RowChange(from.bytes(), from.flag() ? from.bytes() : null, from.number())));
   }
 }

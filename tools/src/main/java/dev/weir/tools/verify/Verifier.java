@@ -9,6 +9,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.block.JsonRows;
+import dev.weir.engine.table.PastRows;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.tools.common.WorkShare;
@@ -137,6 +138,7 @@ public final class Verifier {
   private static Optional<JobHistory> history(KafkaSettings kafka, Job given) {
     Optional<JobHistory> history = JobHistory.read(kafka, new TopicNames(given.namespace()));
     history.ifPresent(found -> SchemaArchive.restore(kafka, found));
+    history.ifPresent(found -> PastRows.offerOrGuess(kafka, found));
     return history;
   }
 

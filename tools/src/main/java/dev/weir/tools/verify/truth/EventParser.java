@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import java.io.IOException;
@@ -51,6 +52,8 @@ public final class EventParser {
 
   private final Job job;
   private final int members;
+  private final FieldFormula[] formulas;
+  private long paneMs = Long.MIN_VALUE;
   private final Map<String, BitSet> readByQuery = new HashMap<>();
 
   /** Null for JSON. */
@@ -74,6 +77,10 @@ public final class EventParser {
   public EventParser(Job job) {
     this.job = job;
     members = job.members().size();
+    formulas = new FieldFormula[job.fields().size()];
+    for (int field = members; field < formulas.length; field++) {
+      formulas[field] = job.fields().get(field).computation().orElseThrow().formula();
+    }
     job.queries()
         .forEach(query -> readByQuery.put(query.name(), SqlEvaluator.fieldsRead(job, query)));
     for (int slot : job.slotFields()) {
@@ -93,6 +100,17 @@ public final class EventParser {
         member = member.inner.computeIfAbsent(name, unused -> new Member());
       }
       member.fields.add(field);
+    }
+  }
+
+  /** Says which pane the next records are in, which matters if a table follows a topic. */
+  void beginPane(long startMs) {
+    if (startMs != paneMs) {
+      Map<Object, Object> shared = new HashMap<>();
+      for (int field = members; field < formulas.length; field++) {
+        formulas[field] = formulas[field].inPane(startMs, shared);
+      }
+      paneMs = startMs;
     }
   }
 
@@ -138,7 +156,7 @@ public final class EventParser {
         bad.set(i);
       }
     }
-    SqlEvaluator.compute(job, members, fields, fromKey, bad);
+    SqlEvaluator.compute(job, members, formulas, fields, fromKey, bad);
     setSlots.accept(fields);
     ParsedEvent whole = new ParsedEvent(Arrays.asList(fields), true);
     return bad.isEmpty()

@@ -71,6 +71,7 @@ public final class PartitionCensusBuilder {
     }
     acks.accept(offset, key, value);
     if (span.contains(start)) {
+      parser.beginPane(start);
       window(start).add(job, parser.parse(key, value, timestampMs, headers));
     }
   }
@@ -84,6 +85,7 @@ public final class PartitionCensusBuilder {
     if (unstamped == null) {
       unstamped = new WindowTruth();
     }
+    parser.beginPane(Math.max(windowStartMs, span.fromMs()));
     unstamped.add(job, parser.parse(key, value, timestampMs, headers));
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -20,13 +21,13 @@ final class SqlEvaluator {
    * fail are added to {@code bad}. The formulas are the engine's own, so it is the comparison with
    * DuckDB that checks those.
    */
-  static void compute(Job job, int first, Object[] fields, Object[] fromKey, BitSet bad) {
+  static void compute(
+      Job job, int first, FieldFormula[] formulas, Object[] fields, Object[] fromKey, BitSet bad) {
     for (int index = first; index < fields.length; index++) {
       Field field = job.fields().get(index);
-      FieldComputation computation = field.computation().orElseThrow();
       boolean legal;
       try {
-        fields[index] = computation.formula().evaluate(fields);
+        fields[index] = formulas[index].evaluate(fields);
         legal = fields[index] != null || field.optional();
       } catch (RuntimeException noValue) {
         legal = false;

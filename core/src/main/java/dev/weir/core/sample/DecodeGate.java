@@ -1,0 +1,15 @@
+package dev.weir.core.sample;
+
+/** Says what a live reader can decode without waiting. One thread owns an instance. */
+public interface DecodeGate {
+
+  /** A batch that fails is left unread. */
+  boolean passes(EventBatch batch, long windowMs);
+
+  /**
+   * Whether the batches of a window should stay in the log for now, as if their broker were slow.
+   */
+  default boolean holds(long windowMs) {
+    return false;
+  }
+}

@@ -1,0 +1,230 @@
+package dev.weir.engine.table;
+
+import dev.weir.core.job.Job;
+import dev.weir.engine.HeapShare;
+import dev.weir.engine.InputFindings;
+import dev.weir.engine.InputFindings.TableState;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowsOfPanes;
+import dev.weir.query.table.TableHistory;
+import dev.weir.query.table.TableRows;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The followed tables of one node, for every version of its job. For any thread. */
+public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeTables.class);
+  public static final long EVERY_MS = 100;
+
+  /** Warm-ups and probes count their panes from 0, and any rows will do for them. */
+  private static final long REHEARSALS_END_MS = 1L << 30;
+
+  /** A reader makes up for a wait this long. */
+  private static final long GRACE_MS = 2000;
+
+  private final class Kept {
+    final FollowedTable table;
+    final TableKeeper keeper;
+    final WorkerThread thread;
+    final List<Meter> meters = new ArrayList<>();
+    volatile SettlingSchedule schedule;
+
+    Kept(FollowedTable table, SettlingSchedule first) {
+      this.table = table;
+      schedule = first;
+      var host =
+          new TableKeeper.Host(
+              context.kafka(), context.admin(), context.clock()::nowMs, () -> spareBytes());
+      keeper = new TableKeeper(host, table, () -> schedule);
+      thread = context.start("table", keeper);
+      gauge("rows", "Rows of a followed table", () -> latest().rows());
+      gauge("bad.rows", "Those with a missing or illegal value", () -> latest().badRows());
+      gauge("bytes", "The heap that its history takes", keeper::bytes);
+      gauge("lag.seconds", "How far its rows are behind its topic, at most", this::lagSeconds);
+    }
+
+    TableRows latest() {
+      return keeper.history().latest().orElseGet(() -> new TableRows(table));
+    }
+
+    double lagSeconds() {
+      return (double) (context.clock().nowMs() - keeper.history().source().freshMs()) / 1000;
+    }
+
+    InputFindings.Table finding() {
+      TableRows rows = latest();
+      return new InputFindings.Table(
+          table.name(), table.topic(), rows.rows(), rows.badRows(), state());
+    }
+
+    private TableState state() {
+      TableHistory history = keeper.history();
+      if (keeper.isTooLarge()) {
+        return TableState.TOO_LARGE;
+      } else if (schedule.nextAfter(Math.max(0, history.settledMs()))
+          < context.clock().nowMs() - GRACE_MS) {
+        return TableState.UNKNOWN;
+      }
+      return history.source().isAbsent() ? TableState.TOPIC_DELETED : TableState.CURRENT;
+    }
+
+    private void gauge(String name, String description, Supplier<Number> value) {
+      meters.add(
+          Gauge.builder("weir.table." + name, value)
+              .tags("table", table.name(), "id", table.id())
+              .description(description)
+              .register(context.meters()));
+    }
+
+    void close() {
+      thread.abandon();
+      meters.forEach(context.meters()::remove);
+    }
+  }
+
+  private final NodeContext context;
+  private final RowsOfPanes.Offer offer;
+  private final Map<FollowedTable, String> ids = new ConcurrentHashMap<>();
+  private final Map<String, Kept> kept = new ConcurrentHashMap<>();
+  private final Map<String, PastRows> past = new ConcurrentHashMap<>();
+  private final AtomicBoolean isLoading = new AtomicBoolean();
+  private volatile long roomBytes;
+  private JobHistory seen;
+
+  public NodeTables(NodeContext context) {
+    this.context = context;
+    offer = RowsOfPanes.offer(context.compiled().job().namespace(), this);
+    check();
+  }
+
+  /** Keeps the tables of the versions that still owe results, and no others. */
+  @SuppressWarnings("ReferenceEquality") // A history is immutable, and seldom replaced.
+  public synchronized void check() {
+    JobHistory history = context.history().get();
+    if (history == seen) {
+      return;
+    }
+    seen = history;
+    Map<String, FollowedTable> tables = new HashMap<>();
+    Map<String, List<Long>> lengths = new HashMap<>();
+    for (JobManifest version : history.unfinished()) {
+      Job job = history.outline(version);
+      for (FollowedTable table : FollowedTable.of(job)) {
+        tables.put(table.id(), table);
+        lengths.computeIfAbsent(table.id(), any -> new ArrayList<>()).add(job.windowLengthMs());
+      }
+    }
+    roomBytes = context.heapFor(HeapShare.LOOKUP_TABLES);
+    for (String id : List.copyOf(kept.keySet())) {
+      if (!tables.containsKey(id)) {
+        kept.remove(id).close();
+      }
+    }
+    past.keySet().retainAll(tables.keySet());
+    tables.forEach(
+        (id, table) -> {
+          var schedule = new SettlingSchedule(lengths.get(id));
+          kept.computeIfAbsent(id, any -> new Kept(table, schedule)).schedule = schedule;
+        });
+  }
+
+  public List<InputFindings.Table> findings() {
+    return kept.values().stream().map(Kept::finding).toList();
+  }
+
+  private long spareBytes() {
+    return roomBytes - kept.values().stream().mapToLong(each -> each.keeper.bytes()).sum();
+  }
+
+  /**
+   * Throws if a new node should take no work yet: it has still to read a table's history, or the
+   * job is new and the table's topic has never been read.
+   */
+  public boolean require(FollowedTable table) {
+    Kept live = kept.get(idOf(table));
+    boolean isNew = context.history().get().versions().size() == 1;
+    if (live != null
+        && (!live.keeper.hasLoaded() || (isNew && live.keeper.history().latest().isEmpty()))) {
+      live.keeper.requireThatItFits();
+      throw new TimeoutException("they have not been read yet");
+    }
+    return true;
+  }
+
+  @Override
+  public TableRows find(FollowedTable table, long paneMs) {
+    Kept live = kept.get(idOf(table));
+    if (paneMs < REHEARSALS_END_MS) {
+      return live == null ? new TableRows(table) : live.latest();
+    }
+    return Optional.ofNullable(live)
+        .flatMap(each -> each.keeper.history().rowsAt(paneMs))
+        .orElseGet(() -> pastOf(table).require(paneMs));
+  }
+
+  /** It sees to it that an earlier chapter is read, if that is all that is lacking. */
+  @Override
+  public RowsOfPanes.Readiness readiness(FollowedTable table, long paneMs) {
+    Kept live = kept.get(idOf(table));
+    if (live == null || paneMs > live.keeper.history().settledMs()) {
+      return RowsOfPanes.Readiness.AWAITED;
+    }
+    if (live.keeper.history().rowsAt(paneMs).isPresent()
+        || pastOf(table).inMemory(paneMs).isPresent()) {
+      return RowsOfPanes.Readiness.READY;
+    }
+    if (pastOf(table).isGone(paneMs)) {
+      return RowsOfPanes.Readiness.GONE;
+    }
+    if (isLoading.compareAndSet(false, true)) {
+      Thread loader = new Thread(() -> load(table, paneMs), "weir-table-past");
+      loader.setDaemon(true);
+      loader.start();
+    }
+    return RowsOfPanes.Readiness.AWAITED;
+  }
+
+  private void load(FollowedTable table, long paneMs) {
+    try {
+      pastOf(table).find(paneMs);
+    } catch (KafkaException e) {
+      LOG.warn("Earlier rows of table {} cannot be read: {}", table.name(), e.getMessage());
+    } finally {
+      WorkerThread.rest(EVERY_MS);
+      isLoading.set(false);
+    }
+  }
+
+  private PastRows pastOf(FollowedTable table) {
+    return past.computeIfAbsent(
+        idOf(table), any -> new PastRows(context.kafka(), table, () -> spareBytes() / 2));
+  }
+
+  private String idOf(FollowedTable table) {
+    return ids.computeIfAbsent(table, FollowedTable::id);
+  }
+
+  @Override
+  public synchronized void close() {
+    seen = context.history().get();
+    kept.values().forEach(Kept::close);
+    offer.close();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.weir.engine.table;
+
+import dev.weir.core.job.WindowArithmetic;
+import java.util.List;
+
+/**
+ * When the rows of panes are settled. That is nearly a pane before each begins, so that a change is
+ * seen by the second pane after its own, and a fault has that long to pass before a reader waits.
+ *
+ * @param paneLengthsMs of the versions of the job that need the table
+ */
+record SettlingSchedule(List<Long> paneLengthsMs) {
+
+  /** So long may rows lag behind their topic, which is enough for a broker to be replaced. */
+  static final long MOST_STALE_MS = 30_000;
+
+  private static final long LEAST_LEAD_MS = 900;
+  private static final long MOST_LEAD_MS = 20_000;
+
+  long leadMs() {
+    long shortestMs = paneLengthsMs.stream().min(Long::compare).orElseThrow();
+    return Math.max(LEAST_LEAD_MS, Math.min(MOST_LEAD_MS, shortestMs * 9 / 10));
+  }
+
+  /** The first time after one at which a pane starts, or a step is due in any case. */
+  long nextAfter(long settledMs) {
+    return paneLengthsMs.stream()
+        .mapToLong(lengthMs -> WindowArithmetic.floor(settledMs, lengthMs) + lengthMs)
+        .reduce(settledMs + MOST_STALE_MS / 3, Math::min);
+  }
+}

@@ -1,0 +1,321 @@
+package dev.weir.engine.table;
+
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.query.message.InvalidEventMessages;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowChange;
+import dev.weir.query.table.RowParser;
+import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns what a table's topic holds beyond some offsets into changes. It never waits for a broker.
+ * Each batch of changes must be applied before the next is asked for. One thread owns an instance.
+ *
+ * <p>A <i>sweep</i> reads the whole topic, and deletes the rows whose keys it has not met. It is
+ * needed when tombstones may have been missed: after a long absence, since compaction removes them,
+ * and when the topic has been made again.
+ */
+final class TableCopier implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
+  private static final long LOOK_EVERY_MS = 100;
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Kafka's cleaner needs two passes, 15 s apart, to remove a tombstone. */
+  private static final long SWEEP_AFTER_MS = 15_000;
+
+  /** A topic that was made again is taken to be filled after a pause this long, or in any case. */
+  private static final long REFILL_PAUSE_MS = 5000;
+
+  private static final long LONGEST_REFILL_MS = 60_000;
+
+  private record Look(long askedMs, SourceReach before, CompletableFuture<TopicEnds> ends) {}
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final FollowedTable table;
+  private final RowParser parser;
+  private final ArrayDeque<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
+  private KafkaConsumer<byte[], byte[]> consumer;
+  private String topicId;
+  private long freshMs;
+  private Look look;
+  private boolean hasHeard;
+
+  /**
+   * The look whose ends it is reading to, or null. It stays, so that a busy topic's are reached.
+   */
+  private Look goal;
+
+  private boolean isAbsent;
+  private Throwable failure;
+  private String badRow;
+
+  // By partition: the next to copy, and the next to read, which is before that in a sweep.
+  private long[] offsets;
+  private long[] positions = {};
+
+  // The sweep, if there is one.
+  private GroupDictionary met;
+  private int swept;
+  private boolean awaitsRefill;
+  private long firstRecordMs;
+  private long lastRecordMs;
+
+  // The batch in hand.
+  private final List<RowChange> changes = new ArrayList<>();
+  private final Map<ByteBuffer, Integer> placeByKey = new HashMap<>();
+  private int bytes;
+
+  TableCopier(KafkaSettings kafka, Admin admin, FollowedTable table, SourceReach from, long nowMs) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.table = table;
+    parser = new RowParser(table);
+    topicId = from.topicId();
+    freshMs = from.freshMs();
+    offsets = from.offsets().stream().mapToLong(Long::longValue).toArray();
+    if (from.sweeps() || (freshMs > 0 && nowMs - freshMs > SWEEP_AFTER_MS)) {
+      beginSweep(from.sweeps());
+    }
+  }
+
+  /** Where the changes so far reach. */
+  SourceReach reach() {
+    return new SourceReach(
+        topicId, LongStream.of(offsets).boxed().toList(), freshMs, met != null, isAbsent);
+  }
+
+  boolean isAbsent() {
+    return isAbsent;
+  }
+
+  /** Why the topic could not be read, unless it has been since. */
+  Optional<Throwable> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /**
+   * The next changes to some rows.
+   *
+   * @param earliestMs each holds from this time or its record's, but no later than {@code latestMs}
+   */
+  List<RowChange> next(TableRows rows, long earliestMs, long latestMs, int mostBytes, long nowMs) {
+    changes.clear();
+    placeByKey.clear();
+    bytes = 0;
+    try {
+      lookAtEnds(nowMs);
+      for (int taken = 0; taken < mostBytes / 16 && bytes < mostBytes && hasFetched(); taken++) {
+        var record = fetched.remove();
+        take(record, rows, Math.max(earliestMs, Math.min(record.timestamp(), latestMs)), nowMs);
+      }
+      if (hasReachedEnds() && sweep(rows, earliestMs, mostBytes, nowMs)) {
+        freshMs = Math.max(freshMs, goal.askedMs);
+        goal = null;
+        failure = null;
+      }
+    } catch (KafkaException e) {
+      failure = e;
+      closeConsumer();
+    }
+    return List.copyOf(changes);
+  }
+
+  private void lookAtEnds(long nowMs) {
+    if (look != null && !hasHeard && look.ends.isDone()) {
+      hasHeard = true;
+      hear();
+    } else if (look == null || (hasHeard && Math.abs(nowMs - look.askedMs) > LOOK_EVERY_MS)) {
+      look = new Look(nowMs, reach(), TopicEnds.ask(admin, table.topic()));
+      hasHeard = false;
+    }
+  }
+
+  private void hear() {
+    TopicEnds ends;
+    try {
+      ends = look.ends.join();
+    } catch (CompletionException e) {
+      isAbsent = e.getCause() instanceof UnknownTopicOrPartitionException;
+      failure = e.getCause();
+      if (isAbsent && freshMs > 0) {
+        freshMs = Math.max(freshMs, look.askedMs); // Nobody can have changed a row.
+        closeConsumer();
+      }
+      return;
+    }
+    isAbsent = false;
+    if (!topicId.isEmpty()
+        && (!topicId.equals(ends.topicId()) || ends.isBefore(look.before.offsets()))) {
+      LOG.warn(
+          "Topic {} was made again or has lost records, so table {} is read from its start",
+          table.topic(),
+          table.name());
+      offsets = new long[0];
+      beginSweep(true);
+    }
+    topicId = ends.topicId();
+    goal = goal == null ? look : goal;
+    if (consumer == null || positions.length < ends.offsets().size()) {
+      open(ends.offsets().size());
+    }
+  }
+
+  private void beginSweep(boolean ofNewTopic) {
+    closeConsumer();
+    goal = null;
+    positions = new long[0];
+    met = new GroupDictionary();
+    swept = 0;
+    awaitsRefill = ofNewTopic;
+    firstRecordMs = 0;
+  }
+
+  private void open(int partitions) {
+    closeConsumer();
+    offsets = Arrays.copyOf(offsets, Math.max(offsets.length, partitions));
+    positions = Arrays.copyOf(met == null ? offsets : positions, partitions);
+    consumer = kafka.consumer(Map.of("max.poll.records", 5000, "request.timeout.ms", 5000));
+    consumer.assign(IntStream.range(0, partitions).mapToObj(this::partition).toList());
+    IntStream.range(0, partitions).forEach(p -> consumer.seek(partition(p), positions[p]));
+  }
+
+  private TopicPartition partition(int number) {
+    return new TopicPartition(table.topic(), number);
+  }
+
+  private boolean hasFetched() {
+    if (fetched.isEmpty() && consumer != null) {
+      consumer.poll(changes.isEmpty() ? POLL : Duration.ZERO).forEach(fetched::add);
+      for (int number = 0; number < positions.length && fetched.isEmpty(); number++) {
+        try { // Markers, aborted records and compaction all move it without a record.
+          readTo(number, consumer.position(partition(number), Duration.ZERO));
+        } catch (TimeoutException leaderIsUnknown) {
+          // It has not moved, then.
+        }
+      }
+    }
+    return !fetched.isEmpty();
+  }
+
+  private void readTo(int partition, long offset) {
+    positions[partition] = offset;
+    offsets[partition] = Math.max(offsets[partition], offset);
+  }
+
+  private void take(
+      ConsumerRecord<byte[], byte[]> record, TableRows rows, long fromMs, long nowMs) {
+    boolean isNew = record.offset() >= offsets[record.partition()];
+    byte[] key = record.key();
+    if (isNew || key == null) {
+      RowChange change = parser.parse(key, record.value(), fromMs, each -> rowOf(each, rows));
+      key = change.recordKey();
+      if (isNew && !Arrays.equals(change.cells(), rowOf(key, rows))) {
+        add(change);
+        noteIfBad(record, key);
+      }
+    }
+    if (met != null) {
+      met.add(key);
+      firstRecordMs = firstRecordMs == 0 ? nowMs : firstRecordMs;
+      lastRecordMs = nowMs;
+    }
+    readTo(record.partition(), record.offset() + 1);
+  }
+
+  private byte[] rowOf(byte[] recordKey, TableRows rows) {
+    Integer place = placeByKey.get(ByteBuffer.wrap(recordKey));
+    return place == null ? rows.rowOf(recordKey) : changes.get(place).cells();
+  }
+
+  private void add(RowChange change) {
+    bytes += change.bytes();
+    ByteBuffer key = ByteBuffer.wrap(change.recordKey());
+    Integer place = placeByKey.get(key);
+    if (place != null && changes.get(place).fromMs() == change.fromMs()) {
+      changes.set(place, change);
+    } else {
+      placeByKey.put(key, changes.size());
+      changes.add(change);
+    }
+  }
+
+  private void noteIfBad(ConsumerRecord<byte[], byte[]> record, byte[] key) {
+    if (parser.problem() != null) {
+      badRow =
+          "that of key '%s', at offset %d of %s: %s"
+              .formatted(
+                  InvalidEventMessages.value(new String(key, StandardCharsets.UTF_8)),
+                  record.offset(),
+                  partition(record.partition()),
+                  parser.problem());
+    }
+  }
+
+  /** Describes the last bad row that it has copied. */
+  Optional<String> badRow() {
+    return Optional.ofNullable(badRow);
+  }
+
+  private boolean hasReachedEnds() {
+    return goal != null && goal.ends.join().isReachedBy(positions);
+  }
+
+  /** False if it has more rows to delete at once. */
+  private boolean sweep(TableRows rows, long fromMs, int mostBytes, long nowMs) {
+    boolean isRefilled =
+        firstRecordMs > 0
+            && (nowMs - lastRecordMs > REFILL_PAUSE_MS
+                || nowMs - firstRecordMs > LONGEST_REFILL_MS);
+    if (met == null || (awaitsRefill && !isRefilled)) {
+      return true;
+    }
+    for (; swept < rows.versions() && bytes < mostBytes; swept++) {
+      RowChange row = rows.restate(swept);
+      if (row != null && met.find(row.recordKey()) == GroupDictionary.ABSENT) {
+        add(new RowChange(row.recordKey(), null, fromMs));
+      }
+    }
+    met = swept < rows.versions() ? met : null;
+    return met == null;
+  }
+
+  private void closeConsumer() {
+    fetched.clear();
+    if (consumer != null) {
+      KafkaSettings.closeNow(consumer);
+      consumer = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    closeConsumer();
+  }
+}

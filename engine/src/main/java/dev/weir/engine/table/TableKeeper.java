@@ -1,0 +1,258 @@
+package dev.weir.engine.table;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RepeatedFailure;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.TableHistory;
+import dev.weir.query.table.TableStep;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one table's history in a node's memory, and writes it too whenever no other node does.
+ * Nothing elects the writer: the history says whose step counted, and the others stand by.
+ */
+final class TableKeeper implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(TableKeeper.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final long LONGEST_SILENCE_MS = 2000;
+  private static final long PREVIOUS_CHAPTER_MS = 120_000;
+  private static final long COMPLAIN_EVERY_MS = 60_000;
+  private static final long WRITERS_REST_MS = 30;
+
+  /** What a keeper needs of its node. Any thread may call these. */
+  record Host(KafkaSettings kafka, Admin admin, LongSupplier nowMs, LongSupplier spareBytes) {}
+
+  private final Host host;
+  private final FollowedTable table;
+  private final Supplier<SettlingSchedule> schedule;
+  private final RepeatedFailure failures;
+  private final RepeatedFailure lackOfRoom;
+
+  /** Of the lead, what is left when this node steps in. It differs, so that few do at once. */
+  private final double stepsInAt = ThreadLocalRandom.current().nextDouble(0.4, 0.6);
+
+  private volatile TableHistory history;
+  private volatile long bytes;
+  private volatile boolean hasLoaded;
+  private HistoryTopic topic;
+  private StepWriter writer;
+  private long next = TableStep.NO_OFFSET;
+  private long ownOffset;
+  private long lastStepMs;
+  private long complainedMs;
+  private String badRow = "";
+  private long badRowMs;
+  private boolean isOfAnotherTopic;
+  private volatile SetupException tooLarge;
+
+  TableKeeper(Host host, FollowedTable table, Supplier<SettlingSchedule> schedule) {
+    this.host = host;
+    this.table = table;
+    this.schedule = schedule;
+    history = new TableHistory(table, 0, false);
+    failures = RepeatedFailure.tolerated("The history of table " + table.name() + " is held up");
+    lackOfRoom = new RepeatedFailure("Table " + table.name() + " does not fit in this node");
+  }
+
+  /** For any thread, as are the next four. */
+  TableHistory history() {
+    return history;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Whether it has once read all of the history that it can. */
+  boolean hasLoaded() {
+    return hasLoaded;
+  }
+
+  boolean isTooLarge() {
+    return tooLarge != null;
+  }
+
+  void requireThatItFits() {
+    if (tooLarge != null) {
+      throw tooLarge;
+    }
+  }
+
+  @Override
+  public void step() {
+    long restMs = schedule.get().leadMs() / 20;
+    try {
+      if (tooLarge != null) {
+        lackOfRoom.failed(tooLarge);
+      } else if (follow() && write()) {
+        restMs = 0;
+      }
+      failures.succeeded();
+    } catch (KafkaException e) {
+      failures.failed(e);
+      finish();
+    }
+    WorkerThread.rest(writer == null ? restMs : Math.min(restMs, WRITERS_REST_MS));
+  }
+
+  /** Reads to the end of the history, and says whether it could. */
+  private boolean follow() {
+    if (topic == null) {
+      topic = new HistoryTopic(host.kafka, table, PATIENCE);
+    }
+    long end = topic.end();
+    if (next == TableStep.NO_OFFSET || end < next || isOfAnotherTopic) {
+      stopWriting();
+      next = topic.latestChapter().offset();
+      history = new TableHistory(table, next, false);
+      isOfAnotherTopic = false;
+    }
+    topic.read(next, end, this::take, () -> isOfAnotherTopic || tooLarge != null);
+    next = Math.max(next, end);
+    if (host.nowMs.getAsLong() - history.wholeSinceMs() > PREVIOUS_CHAPTER_MS) {
+      history.forgetPreviousChapter();
+    }
+    bytes = history.bytes();
+    hasLoaded = true;
+    return !isOfAnotherTopic && tooLarge == null;
+  }
+
+  private void take(ConsumerRecord<byte[], byte[]> record, TableStep step) {
+    long last = history.lastOffset();
+    // Only if the topic was replaced or has expired can a step follow one that this node missed.
+    isOfAnotherTopic = last != TableStep.NO_OFFSET && step.after() > last;
+    history.take(record.offset(), step);
+    next = record.offset() + 1;
+    if (history.lastOffset() == record.offset()) {
+      lastStepMs = record.timestamp();
+      if (record.offset() != ownOffset) {
+        stopWriting();
+      }
+    }
+    requireRoom();
+  }
+
+  private void requireRoom() {
+    bytes = history.bytes();
+    if (host.spareBytes.getAsLong() < 0) {
+      history.forgetPreviousChapter();
+      bytes = history.bytes();
+    }
+    if (host.spareBytes.getAsLong() < 0) {
+      tooLarge =
+          new SetupException(
+              ("Table %s has outgrown this node's room at %,d rows and %d MiB, so it reads no"
+                      + " events. Start it with a larger heap, such as WEIR_JAVA_OPTS=-Xmx%dg, or"
+                      + " declare fewer columns.")
+                  .formatted(
+                      table.name(),
+                      history.rows().rows(),
+                      bytes >> 20,
+                      2 * (Runtime.getRuntime().maxMemory() >> 30) + 2));
+      LOG.error("{}", tooLarge.getMessage());
+      stopWriting();
+      history = new TableHistory(table, 0, false);
+    }
+  }
+
+  /** Whether it wrote a step. */
+  private boolean write() {
+    long nowMs = host.nowMs.getAsLong();
+    SettlingSchedule times = schedule.get();
+    if (writer == null && isOverdue(times, nowMs)) {
+      writer = new StepWriter(host.kafka, host.admin, table, history, nowMs);
+      ownOffset = TableStep.NO_OFFSET;
+    }
+    if (writer == null) {
+      return false;
+    }
+    OptionalLong written = writer.write(times, nowMs);
+    complain(writer.copier(), nowMs);
+    writer.copier().badRow().ifPresent(row -> complainOf(row, nowMs));
+    if (written.isPresent()) {
+      ownOffset = written.getAsLong();
+      follow();
+      if (history.lastOffset() != ownOffset) {
+        stopWriting();
+      }
+    }
+    return written.isPresent();
+  }
+
+  private boolean isOverdue(SettlingSchedule times, long nowMs) {
+    double marginMs = stepsInAt * (double) times.leadMs();
+    if (!history.chapter().isWhole()) {
+      return (double) (nowMs - lastStepMs) > 2 * stepsInAt * LONGEST_SILENCE_MS;
+    }
+    return (double) (times.nextAfter(history.settledMs()) - nowMs) < marginMs
+        && (double) (nowMs - lastStepMs) > Math.min(marginMs, LONGEST_SILENCE_MS);
+  }
+
+  private void complain(TableCopier copier, long nowMs) {
+    boolean isStale = nowMs - copier.reach().freshMs() > SettlingSchedule.MOST_STALE_MS / 3;
+    if (copier.failure().isEmpty()
+        || !(isStale || copier.isAbsent())
+        || nowMs - complainedMs < COMPLAIN_EVERY_MS) {
+      return;
+    }
+    complainedMs = nowMs;
+    if (copier.isAbsent() && history.chapter().isWhole()) {
+      LOG.warn(
+          "Topic {} has been deleted. Table {} keeps its rows until that is made and filled again",
+          table.topic(),
+          table.name());
+    } else {
+      LOG.warn(
+          "Topic {} of table {} cannot be read ({}). Windows whose rows are unknown are flagged"
+              + " missing_input, and recounted once it can",
+          table.topic(),
+          table.name(),
+          copier.isAbsent() ? "it does not exist" : copier.failure().get().getMessage());
+    }
+  }
+
+  private void complainOf(String row, long nowMs) {
+    if (!row.equals(badRow) && nowMs - badRowMs > COMPLAIN_EVERY_MS) {
+      badRow = row;
+      badRowMs = nowMs;
+      LOG.warn(
+          "Table {} has a bad row, {}. Events that need its bad values are invalid until it is"
+              + " written again",
+          table.name(),
+          row);
+    }
+  }
+
+  private void stopWriting() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+  }
+
+  @Override
+  public boolean holdsUpOthers() {
+    return false;
+  }
+
+  @Override
+  public void finish() {
+    stopWriting();
+    if (topic != null) {
+      topic.close();
+      topic = null;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.weir.engine.table;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowChange;
+import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+
+/**
+ * A table as its topic has it now, read with no node and no history.
+ *
+ * @param badRow describes one, if it has any
+ */
+public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String> badRow) {
+
+  private static final long PATIENCE_MS = 15_000;
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /**
+   * Reads the whole topic.
+   *
+   * @throws SetupException if that is absent, cannot be read or is too large for this process
+   */
+  public static TableSnapshot take(KafkaSettings kafka, FollowedTable table) {
+    TableRows rows = new TableRows(table);
+    long progressMs = System.currentTimeMillis();
+    try (Admin admin = kafka.admin();
+        var copier = new TableCopier(kafka, admin, table, SourceReach.NOTHING, progressMs)) {
+      while (copier.reach().freshMs() == 0) {
+        long nowMs = System.currentTimeMillis();
+        List<Long> before = copier.reach().offsets();
+        List<RowChange> changes = copier.next(rows, 0, 0, BATCH_BYTES, nowMs);
+        rows.apply(changes);
+        if (rows.bytes() > Runtime.getRuntime().maxMemory() / 2) {
+          throw new SetupException(
+              "Table %s needs a larger heap, such as WEIR_JAVA_OPTS=-Xmx4g."
+                  .formatted(table.name()));
+        } else if (!before.equals(copier.reach().offsets())) {
+          progressMs = nowMs;
+        } else if (copier.isAbsent()) {
+          throw new SetupException(
+              "There is no topic %s for table %s. Check its name."
+                  .formatted(table.topic(), table.name()));
+        } else if (nowMs - progressMs > PATIENCE_MS) {
+          throw new SetupException(
+              "Topic %s of table %s cannot be read: %s"
+                  .formatted(
+                      table.topic(),
+                      table.name(),
+                      copier.failure().map(Throwable::getMessage).orElse("no broker answers")));
+        } else {
+          WorkerThread.rest(5);
+        }
+      }
+      return new TableSnapshot(table, rows, copier.badRow().filter(any -> rows.badRows() > 0));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.weir.engine.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.lab.e2e.SharedKafka;
+import dev.weir.query.JobFile;
+import dev.weir.query.table.FollowedCellFormula;
+import dev.weir.query.table.FollowedRowProbe;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.TableRows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Keepers on a real broker, taking turns on one thread, with a clock that the test can advance. */
+class TableKeeperIT {
+
+  private static final String JOB =
+      """
+      namespace: NAME
+      topic: ads
+      fields: {campaign: {type: text}}
+      tables: {campaigns: {topic: NAME, columns: {id: {type: text}, owner: {type: text}}}}
+      queries:
+        q:
+          sql: >
+            SELECT owner, COUNT(*) AS n FROM ads JOIN campaigns ON campaign = campaigns.id
+            GROUP BY TUMBLE(INTERVAL '1' SECOND), owner
+      """;
+
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  private final KafkaSettings kafka = SharedKafka.get().settings();
+  private final String name = "t" + UUID.randomUUID();
+  private final FollowedTable table =
+      FollowedTable.of(JobFile.parse(JOB.replace("NAME", name))).get(0);
+  private final Admin admin = kafka.admin();
+  private final Producer<byte[], byte[]> producer = kafka.patient().producer(Map.of());
+  private final List<TableKeeper> keepers = new ArrayList<>();
+  private long aheadMs;
+  private long spareBytes = 1;
+
+  @BeforeEach
+  void createTopics() {
+    var topics =
+        Stream.of(name, HistoryTopic.nameOf(table), new TopicNames(name).job())
+            .map(topic -> new NewTopic(topic, 1, (short) 1));
+    KafkaFutures.await(admin.createTopics(topics.toList()).all());
+    put("moving", "first");
+    put("staying", "first");
+  }
+
+  @AfterEach
+  void stop() {
+    keepers.forEach(TableKeeper::finish);
+    producer.close();
+    admin.close();
+  }
+
+  @Test
+  void everyKeeperAndALaterReaderSeeTheSameRowsInEachPaneOfEachChapter() {
+    TableKeeper one = start();
+    TableKeeper other = start();
+    long firstMs = settle();
+    List<Long> panes = new ArrayList<>(List.of(firstMs));
+    for (String owner : List.of("second", "third")) {
+      long before = one.history().chapter().offset();
+      aheadMs += DAY_MS + 10_000;
+      runUntil(() -> keepers.stream().allMatch(k -> k.history().chapter().offset() > before));
+      put("moving", owner);
+      long paneMs = awaitOwner(one, "moving", owner);
+      runUntil(() -> other.history().settledMs() >= paneMs);
+      assertThat(ownerOf(other.history().rowsAt(paneMs).orElseThrow(), "moving", paneMs))
+          .isEqualTo(owner);
+      panes.add(paneMs);
+    }
+
+    PastRows past = new PastRows(kafka, table, () -> 0);
+    assertThat(panes)
+        .map(ms -> ownerOf(past.require(ms), "moving", ms))
+        .containsExactly("first", "second", "third");
+    assertThat(panes).map(ms -> ownerOf(past.require(ms), "staying", ms)).containsOnly("first");
+
+    deleteBefore(HistoryTopic.nameOf(table), one.history().chapter().offset());
+    assertThatThrownBy(() -> new PastRows(kafka, table, () -> 0).require(firstMs))
+        .isInstanceOf(RowsGoneException.class);
+    awaitOwner(start(), "staying", "first");
+  }
+
+  @Test
+  void aRowWhoseTombstoneWasRemovedWhileNoNodeRanIsDeleted() {
+    TableKeeper before = start();
+    settle();
+    before.finish();
+    keepers.clear();
+    put("moving", null);
+    put("staying", "first");
+    deleteBefore(name, 3);
+    aheadMs = 60_000;
+
+    TableKeeper after = start();
+    long paneMs = settle();
+
+    TableRows rows = after.history().rowsAt(paneMs).orElseThrow();
+    assertThat(ownerOf(rows, "moving", paneMs)).isNull();
+    assertThat(ownerOf(rows, "staying", paneMs)).isEqualTo("first");
+  }
+
+  @Test
+  void aHistoryThatIsLostDoesNotBeginAgainForThePanesThatItHad() {
+    TableKeeper before = start();
+    long paneMs = settle();
+    aheadMs = 2000;
+    settle();
+    before.finish();
+    keepers.clear();
+    deleteBefore(HistoryTopic.nameOf(table), -1);
+    aheadMs = 10_000;
+
+    TableKeeper after = start();
+    awaitOwner(after, "staying", "first");
+
+    assertThatThrownBy(() -> new PastRows(kafka, table, () -> 0).require(paneMs))
+        .isInstanceOf(RowsGoneException.class);
+  }
+
+  @Test
+  void aTableThatOutgrowsItsRoomHasNoRowsAndSaysWhy() {
+    spareBytes = -1;
+    TableKeeper keeper = start();
+
+    runUntil(keeper::isTooLarge);
+
+    assertThat(keeper.history().rowsAt(nowMs())).isEmpty();
+    assertThatThrownBy(keeper::requireThatItFits).hasMessageContaining("larger heap");
+  }
+
+  private TableKeeper start() {
+    var host = new TableKeeper.Host(kafka, admin, this::nowMs, () -> spareBytes);
+    keepers.add(new TableKeeper(host, table, () -> new SettlingSchedule(List.of(1000L))));
+    return keepers.get(keepers.size() - 1);
+  }
+
+  private long nowMs() {
+    return System.currentTimeMillis() + aheadMs;
+  }
+
+  /** Gives the present time, once every keeper has its rows. */
+  private long settle() {
+    long paneMs = nowMs();
+    runUntil(() -> keepers.stream().allMatch(each -> each.history().settledMs() >= paneMs));
+    return paneMs;
+  }
+
+  /** Gives a settled pane in which a keeper has a row. */
+  private long awaitOwner(TableKeeper keeper, String id, String owner) {
+    runUntil(
+        () -> {
+          long paneMs = keeper.history().settledMs();
+          return keeper.history().rowsAt(paneMs).stream()
+              .anyMatch(rows -> owner.equals(ownerOf(rows, id, paneMs)));
+        });
+    return keeper.history().settledMs();
+  }
+
+  private void runUntil(Callable<Boolean> condition) {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              keepers.forEach(TableKeeper::step);
+              return condition.call();
+            });
+  }
+
+  private Object ownerOf(TableRows rows, String id, long paneMs) {
+    Object[] fields = {id, null};
+    fields[1] = new FollowedRowProbe(table, List.of(0), List.of(0), rows, paneMs).evaluate(fields);
+    return new FollowedCellFormula(table, 1, 1, false, rows).evaluate(fields);
+  }
+
+  private void put(String id, String owner) {
+    byte[] value = owner == null ? null : ("{\"owner\":\"" + owner + "\"}").getBytes(UTF_8);
+    KafkaFutures.await(producer.send(new ProducerRecord<>(name, id.getBytes(UTF_8), value)));
+  }
+
+  private void deleteBefore(String topic, long offset) {
+    var before = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset));
+    KafkaFutures.await(admin.deleteRecords(before).all());
+  }
+}

@@ -1,0 +1,276 @@
+package dev.weir.lab.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A lookup table that follows a compacted topic, on real processes. */
+class FollowedTableIT {
+
+  private static final String JOB =
+      """
+      topic: impressions
+      fields:
+        campaign_id: {type: text}
+        cost_micros: {type: integer, min: 0, max: 1000000}
+      tables:
+        campaigns:
+          topic: impressions_campaigns
+          columns: {campaign_id: {type: text}, advertiser: {type: text}}
+      queries:
+        spend:
+          sql: >
+            SELECT e.campaign_id, advertiser, SUM(cost_micros) AS spend FROM impressions AS e
+            JOIN campaigns AS c ON e.campaign_id = c.campaign_id
+            GROUP BY TUMBLE(INTERVAL '2' SECOND), e.campaign_id, advertiser
+          deadline: 2s
+      """;
+
+  @TempDir private Path folder;
+
+  @Test
+  void aCampaignThatMovesInABurstHasTheSameSpendEverywhereAfterCompaction() throws Exception {
+    try (Site site = new Site(folder, "2s", JOB);
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      site.createInput(2, "CreateTime");
+      createTable(site, Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+      put(site, producer, "moving", "old");
+      put(site, producer, "staying", "old");
+      ChildProcess slow = site.startNode("--cpus", 0.05);
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+
+      long sent = 0;
+      long movedMs = Long.MAX_VALUE;
+      while (System.currentTimeMillis() - movedMs < 3 * Site.WINDOW_MS) {
+        for (int i = 0; i < 20_000; i++, sent++) {
+          var unused = producer.send(event(site, i % 2 == 0 ? "moving" : "staying"));
+        }
+        producer.flush();
+        if (sent == 400_000) {
+          put(site, producer, "moving", "new");
+          movedMs = System.currentTimeMillis();
+        }
+        Thread.sleep(100); // It paces the load.
+      }
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+      ChildProcess fresh = site.startNode();
+      await().atMost(Site.PATIENCE).until(() -> fresh.output().contains("is running"));
+      slow.stop(Site.PATIENCE);
+      site.awaitWindowsPast(toMs);
+      awaitCompaction(site, producer);
+
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(() -> exactSpend(site).values().stream().mapToLong(n -> n).sum(), spendOf(sent));
+      Map<String, Long> exact = exactSpend(site);
+      fresh.stop(Site.PATIENCE);
+
+      assertThat(site.results(site.topics().recounts())).isNotEmpty();
+      assertThat(exact).containsOnlyKeys("moving,old", "moving,new", "staying,old");
+      for (String command : List.of("recount", "bill")) {
+        String csv = site.run(command, "--from", fromMs, "--to", toMs).replace("\"", "");
+        exact.forEach(
+            (group, spend) ->
+                assertThat(csv.lines()).anyMatch(line -> line.endsWith(group + "," + spend)));
+      }
+      site.run("replay", "--into", site.input() + "_again");
+      assertThat(texts(site, site.input() + "_again"))
+          .isEqualTo(texts(site, site.topics().results()));
+    }
+  }
+
+  @Test
+  void windowsSeeTheRowsThatTheTopicHasThroughAllThatHappensToIt() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0));
+        var writer = site.kafka().patient().producer(Map.of("transactional.id", site.input()))) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess first = site.startNode();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> first.output().contains("Waiting for the rows of table campaigns"));
+
+      createTable(site, Map.of());
+      writer.initTransactions();
+      writer.beginTransaction();
+      List.of("a", "b", "c").forEach(campaign -> put(site, writer, campaign, "first"));
+      writer.commitTransaction();
+      writer.beginTransaction();
+      put(site, writer, "a", "aborted");
+      writer.abortTransaction();
+      awaitGroups(site, producer, "a,first", "b,first", "c,first");
+
+      send(producer, tableOf(site), "b", null);
+      send(producer, tableOf(site), "c", "not JSON");
+      JsonNode window = awaitGroups(site, producer, "a,first");
+      assertThat(window.path("reasons").toString()).contains("invalid_input");
+      assertThat(first.output()).contains("has a bad row, that of key 'c'");
+
+      first.stop(Site.PATIENCE);
+      put(site, producer, "c", "mended");
+      site.startNode();
+      awaitGroups(site, producer, "a,first", "c,mended");
+
+      admin.deleteTopics(List.of(tableOf(site))).all().get();
+      awaitGroups(site, producer, "a,first", "c,mended");
+      createTable(site, Map.of());
+      try (var another = site.kafka().patient().producer(Map.of())) {
+        put(site, another, "b", "again");
+      }
+      awaitGroups(site, producer, "b,again");
+
+      String wider =
+          site.jobText()
+              .replace("advertiser: {", "tier: {type: text, optional: true}, advertiser: {");
+      Path file = site.write("wider.yaml", wider);
+      assertThat(Site.succeed(site.start("check", "--job", file))).contains("has 1 rows in topic");
+      Site.succeed(site.start("apply", "--job", file));
+      site.awaitWindowsPast(
+          JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+      awaitGroups(site, producer, "b,again");
+      assertThat(texts(site, site.topics().results())).noneMatch(text -> text.contains("aborted"));
+      site.verify();
+    }
+  }
+
+  private static Predicate<Long> spendOf(long events) {
+    return spend -> spend == 7 * events;
+  }
+
+  /** Sends events of a, b and c until a window that begins after now has just these groups. */
+  private static JsonNode awaitGroups(
+      Site site, Producer<byte[], byte[]> producer, String... groups) {
+    long nowMs = System.currentTimeMillis();
+    return await()
+        .atMost(Site.PATIENCE)
+        .pollInterval(Duration.ofMillis(300))
+        .until(
+            () -> {
+              List.of("a", "b", "c")
+                  .forEach(campaign -> KafkaFutures.await(producer.send(event(site, campaign))));
+              return byWindow(site, site.topics().results()).tailMap(nowMs).values().stream()
+                  .filter(records -> spendIn(records).keySet().equals(Set.of(groups)))
+                  .flatMap(List::stream)
+                  .filter(record -> record.has("rows") && record.get("events").asInt() >= 6)
+                  .findAny();
+            },
+            found -> found.isPresent())
+        .orElseThrow();
+  }
+
+  /** The sum of each window's recount, or else of its result if that is exact. */
+  private static Map<String, Long> exactSpend(Site site) {
+    Map<Long, List<JsonNode>> windows = byWindow(site, site.topics().results());
+    windows.putAll(byWindow(site, site.topics().recounts()));
+    return spendIn(
+        windows.values().stream()
+            .flatMap(List::stream)
+            .filter(record -> record.path("basis").asText().equals("exact"))
+            .toList());
+  }
+
+  private static Map<String, Long> spendIn(List<JsonNode> records) {
+    return records.stream()
+        .filter(record -> record.has("group"))
+        .collect(
+            Collectors.toMap(
+                row ->
+                    row.at("/group/campaign_id").asText()
+                        + ","
+                        + row.at("/group/advertiser").asText(),
+                row -> row.at("/measures/spend/low").asLong(),
+                Long::sum));
+  }
+
+  private static TreeMap<Long, List<JsonNode>> byWindow(Site site, String topic) {
+    return texts(site, topic).stream()
+        .map(text -> JsonRecords.parse(text.getBytes(UTF_8), JsonNode.class).orElseThrow())
+        .collect(
+            Collectors.groupingBy(
+                record -> record.path("window_start").asLong(), TreeMap::new, Collectors.toList()));
+  }
+
+  private static List<String> texts(Site site, String topic) {
+    return site.results(topic).stream().map(RawResultRecord::text).sorted().toList();
+  }
+
+  /** Writes to each partition, so that its segment rolls, until the old value is gone. */
+  private static void awaitCompaction(Site site, Producer<byte[], byte[]> producer) {
+    await()
+        .atMost(Site.PATIENCE)
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              put(site, producer, "moving", "new");
+              List<String> rows = new ArrayList<>();
+              try (TopicReader reader = new TopicReader(site.kafka())) {
+                reader.readAll(
+                    tableOf(site),
+                    RecordSink.of(
+                        row ->
+                            rows.add(
+                                new String(row.key(), UTF_8) + new String(row.value(), UTF_8))));
+              }
+              return rows.stream()
+                  .noneMatch(row -> row.startsWith("moving") && row.contains("old"));
+            });
+  }
+
+  private static String tableOf(Site site) {
+    return site.input() + "_campaigns";
+  }
+
+  private static void createTable(Site site, Map<String, String> settings) {
+    Map<String, String> all = new TreeMap<>(settings);
+    all.put("cleanup.policy", "compact");
+    try (Admin admin = site.kafka().admin()) {
+      var topic = new NewTopic(tableOf(site), 2, (short) 1).configs(all);
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> admin.createTopics(List.of(topic)).all().get());
+    }
+  }
+
+  private static void put(
+      Site site, Producer<byte[], byte[]> producer, String campaign, String advertiser) {
+    send(producer, tableOf(site), campaign, "{\"advertiser\":\"" + advertiser + "\"}");
+  }
+
+  private static void send(
+      Producer<byte[], byte[]> producer, String topic, String key, String value) {
+    byte[] bytes = value == null ? null : value.getBytes(UTF_8);
+    KafkaFutures.await(producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), bytes)));
+  }
+
+  private static ProducerRecord<byte[], byte[]> event(Site site, String campaign) {
+    String value = "{\"campaign_id\":\"" + campaign + "\",\"cost_micros\":7}";
+    return new ProducerRecord<>(site.input(), value.getBytes(UTF_8));
+  }
+}

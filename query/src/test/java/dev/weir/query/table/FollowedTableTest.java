@@ -1,0 +1,211 @@
+package dev.weir.query.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.SetupException;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import dev.weir.query.table.TableStep.Chapter;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FollowedTableTest {
+
+  private static final String JOB =
+      """
+      topic: ads
+      fields: {campaign: {type: text}}
+      tables:
+        campaigns:
+          topic: campaigns
+          columns: {id: {type: text}, owner: {type: text}, budget: {type: integer, optional: true}}
+      queries:
+        q:
+          sql: >
+            SELECT owner, COUNT(*) AS n FROM ads JOIN campaigns ON campaign = campaigns.id
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), owner
+      """;
+
+  private final Job job = JobFile.parse(JOB);
+  private final FollowedTable table = FollowedTable.of(job).get(0);
+  private final RowParser parser = new RowParser(table);
+  private final TableRows rows = new TableRows(table);
+
+  @Test
+  void theIdThatNamesItsHistoryNeverChanges() {
+    assertThat(table.id()).isEqualTo("1951237efc92");
+    assertThat(FollowedTable.of(JobFile.parse(JOB.replace("COUNT(*)", "SUM(1)"))).get(0).id())
+        .isEqualTo(table.id());
+    assertThat(FollowedTable.of(JobFile.parse(JOB.replace("integer", "boolean"))).get(0).id())
+        .isNotEqualTo(table.id());
+  }
+
+  @Test
+  void aJobThatOlderNodesShareCannotHaveOne() {
+    assertThatThrownBy(() -> JobFile.parse(JOB, JobFileRules.STORED_FORMAT_3))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("format 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "k => {'id':'7','owner':'ann'}",
+        "k => {'id':7,'owner':'ann','budget':'12'}",
+        "7 => {'owner':'ann'}",
+        "'7' => {'owner':'ann'}",
+        "{'id':7} => {'owner':'ann'}",
+        "{'schema':{},'payload':{'id':7}} => {'schema':{},'payload':{'owner':'ann'}}",
+        "k => {'op':'u','before':{'id':7,'owner':'bob'},'after':{'id':7,'owner':'ann'}}",
+        "k => {'schema':{},'payload':{'op':'c','before':null,'after':{'id':7,'owner':'ann'}}}",
+        "k => #{'id':'7','owner':'ann'}",
+        "7 => {'owner':'ann','budget':'a bad value that the query does not read'}"
+      })
+  void aRowIsReadAsProducersWriteIt(String record) {
+    String[] parts = record.replace("#", "\0\0\0\0\1").split(" => ", -1);
+    put(parts[0], parts[1], 0);
+
+    assertThat(ownerOf("7", 0)).isEqualTo("ann");
+    assertThat(ownerOf("8", 0)).isEqualTo("no row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{'op':'d','before':{'id':7},'after':null}", "{'id':7,'__deleted':'true'}"})
+  void aValueMaySayThatItsRowIsDeleted(String value) {
+    put("k", "{'id':7,'owner':'ann'}", 0);
+    put("k", value, 10);
+
+    assertThat(List.of(ownerOf("7", 0), ownerOf("7", 10))).containsExactly("ann", "no row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"junk", "", "[]", "{'id':7}", "{'id':7,'owner':{}}", "{} {}"})
+  void aBadRowMakesItsEventsInvalidAndDoesNotLeaveTheOldValue(String value) {
+    put("k", "{'id':7,'owner':'ann'}", 0);
+    put("k", value, 10);
+
+    assertThat(List.of(ownerOf("7", 0), ownerOf("7", 10))).containsExactly("ann", "invalid");
+    assertThat(rows.badRows()).isOne();
+  }
+
+  @Test
+  void ofTwoRecordsWithOneJoinKeyTheLaterHoldsWhileItLasts() {
+    put("first", "{'id':7,'owner':'ann'}", 0);
+    put("second", "{'id':7,'owner':'bob'}", 10);
+    put("second", "{'id':8,'owner':'bob'}", 20);
+    put("first", null, 30);
+
+    assertThat(List.of(0, 10, 20, 30))
+        .map(paneMs -> ownerOf("7", paneMs))
+        .containsExactly("ann", "bob", "ann", "no row");
+  }
+
+  @Test
+  void everyPaneKeepsItsRowsThroughRandomChanges() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Map<String, String>> panes = new ArrayList<>();
+    Map<String, String> truth = new HashMap<>();
+    for (int pane = 0; pane < 30; pane++) {
+      for (int change = 0; change < 40; change++) {
+        String id = "c" + random.nextInt(25);
+        String owner = random.nextInt(4) == 0 ? null : "é".repeat(random.nextInt(1, 6));
+        put(id, owner == null ? null : "{'owner':'" + owner + "'}", pane);
+        truth.put(id, owner == null ? "no row" : owner);
+      }
+      panes.add(Map.copyOf(truth));
+    }
+
+    for (int pane = 0; pane < panes.size(); pane++) {
+      for (var row : panes.get(pane).entrySet()) {
+        assertThat(ownerOf(row.getKey(), pane)).isEqualTo(row.getValue());
+      }
+    }
+  }
+
+  @Test
+  void aMillionRowsTakeUnderAHundredBytesEach() {
+    for (int row = 0; row < 1_000_000; row++) {
+      byte[] cells = RowCells.spell(new Object[] {"c" + row, "a" + row % 5000, null});
+      rows.apply(List.of(new RowChange(("c" + row).getBytes(UTF_8), cells, 0)));
+    }
+
+    assertThat(ownerOf("c999999", 0)).isEqualTo("a4999");
+    assertThat(rows.bytes()).isLessThan(100_000_000);
+  }
+
+  @Test
+  void ofTwoStepsThatFollowTheSameOneOnlyTheFirstCounts() {
+    TableHistory history = new TableHistory(table, 0, false);
+    history.take(0, step(TableStep.NO_OFFSET, 9, "ann", 0));
+    history.take(1, step(TableStep.NO_OFFSET, 9, "a rival", 0));
+    history.take(2, step(0, 19, "bob", 10));
+    history.take(3, step(0, 29, "a rival", 10));
+    history.take(4, step(3, 39, "a rival", 30));
+
+    assertThat(history.rowsAt(20)).isEmpty();
+    assertThat(List.of(0, 10))
+        .map(paneMs -> ownerOf(history.rowsAt(paneMs).orElseThrow(), "7", paneMs))
+        .containsExactly("ann", "bob");
+  }
+
+  private TableStep step(long after, long settledMs, String owner, long fromMs) {
+    boolean isFirst = after == TableStep.NO_OFFSET;
+    var step =
+        new TableStep(
+            after,
+            new Chapter(0, TableStep.NEVER),
+            isFirst,
+            isFirst ? Long.MIN_VALUE : TableStep.NEVER,
+            settledMs,
+            SourceReach.NOTHING,
+            List.of(change("7", "{'owner':'" + owner + "'}", fromMs)));
+    return TableStep.parse(step.toBytes()).orElseThrow();
+  }
+
+  private void put(String key, String value, long fromMs) {
+    rows.apply(List.of(change(key, value, fromMs)));
+  }
+
+  private RowChange change(String key, String value, long fromMs) {
+    return parser.parse(bytes(key), value == null ? null : bytes(value), fromMs, rows::rowOf);
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private String ownerOf(String campaign, long paneMs) {
+    return ownerOf(rows, campaign, paneMs);
+  }
+
+  private String ownerOf(TableRows among, String campaign, long paneMs) {
+    RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), (any, ms) -> among);
+    try (offer) {
+      Decoder decoder = Decoders.of(job);
+      decoder.beginBatch(paneMs, null);
+      byte[] value = bytes("{'campaign':'" + campaign + "'}");
+      Event event = new Event(job.fields().size());
+      byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
+      if (decoder.decode(padded, 0, value.length, event) != null) {
+        return "invalid";
+      }
+      var query = job.queries().get(0);
+      return query.where().test(event) ? event.text(query.groupBy().get(0)) : "no row";
+    }
+  }
+}
