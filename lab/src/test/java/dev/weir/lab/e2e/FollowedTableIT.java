@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -208,7 +209,7 @@ class FollowedTableIT {
                 Long::sum));
   }
 
-  private static TreeMap<Long, List<JsonNode>> byWindow(Site site, String topic) {
+  private static NavigableMap<Long, List<JsonNode>> byWindow(Site site, String topic) {
     return texts(site, topic).stream()
         .map(text -> JsonRecords.parse(text.getBytes(UTF_8), JsonNode.class).orElseThrow())
         .collect(
