@@ -11,7 +11,28 @@ Three classes each drove their own read of past input, and a query over the past
 | The scanner for every record | No. `tail` and `export` show or copy members as they were written, whatever their names, which is what a tree is for |
 | **One record type for `window` records, and one reader of rows in place** | Chosen: `ShardWindowRecord` and `ResultRecordReader`, in `engine/result` |
 
-So a new member of a `window` record is declared once. `tail`, `status` and `export` still hold rows as trees. `weir verify` keeps its own parser, so that it shares no mistake.
+So a new member of a `window` record is declared once. `weir verify` keeps its own parser, so that it shares no mistake.
+
+**Later, `tail`, `status` and `export` gave up their own parser too.** `ResultRecord.parse` gives a `window` record, a late mark or a `ResultRow`, for which the scanner also reads names that it was not given.
+Only the export still makes a tree, to copy members. This made the code longer, since a tree needs no types. Its speed was not measured.
+
+## Following results for recounts
+
+The coordinator needs each `window` record, and whether any row before it is an estimate. It had its own consumer, which unpacked every JSON row: 48% of a merger's CPU at a million groups.
+
+| Option | Verdict |
+|---|---|
+| A record in the decisions or the ledger that says what a result needs | No. Older nodes would not write it, so the results would still need a reader, and the saved backlog counts in their offsets |
+| Raw batches, as the gateway reads them | No. That needs its own handling of leaders, transactions and damage |
+| **A lane of the topic follower that polls 100 records at a time, and seeks past the rows that a block covers** | Chosen. It decodes one column of a block, and none once it has met an estimate |
+
+It still fetches each block's batch. A header that claims more rows than the log has is ignored, or else the follower would start again from the beginning for ever.
+
+## Consumers that remain
+
+Cuts, `tail`, `status`, samples for `init` and `check`, the ledgers for `status`, and the export's second reading all go through `TopicReader`, which can now be driven a step at a time. Cuts do not share the follower's
+thread, since they are on the way to each close and their mending may block. Three kinds keep a consumer: group membership and the export, which need a consumer group; ledgers and their feeds (`LedgerConsumer`) and
+`PartitionTail`, which are mechanisms of their own; and `weir verify`, which must share no mistake.
 
 ## Past input
 

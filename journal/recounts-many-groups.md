@@ -19,8 +19,7 @@ coordinator's CPU. So the guess was wrong, and a recount stays one transaction, 
 
 With that, a reader and a merger at 200,000 events/s recounted five windows in a row, each within 22 s of its end and with every row right (one run).
 
-What is left: the coordinator follows results with Kafka's consumer, which unpacks every JSON row. That took 0.45 s a window with nothing
-to recount, or 1.8 µs a row. It should read batches as the gateway does.
+The coordinator still unpacked every JSON row, at 1.8 µs a row. It [no longer does](one-reader-one-scan.md#following-results-for-recounts): seeking works once results have a consumer apart from the ledger's.
 
 ## `weir recount`
 

@@ -1,5 +1,10 @@
 package dev.weir.cli.author;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
+import org.apache.kafka.common.IsolationLevel;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
@@ -73,36 +78,30 @@ public record TopicSample(String topic, List<Entry> entries, long takenMs) {
    * @throws SetupException if it finds none
    */
   public static TopicSample take(KafkaSettings kafka, String topic, int events, boolean waits) {
-    try (var consumer = kafka.consumer(Map.of("max.partition.fetch.bytes", 64 << 10))) {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(topic).stream()
-              .map(partition -> new TopicPartition(topic, partition.partition()))
-              .toList();
+    try (var reader = new TopicReader(kafka)) {
+      List<TopicPartition> partitions = reader.partitionsOf(topic);
       if (partitions.isEmpty()) {
         throw new SetupException("There is no topic " + topic + ". Check its name.");
       }
-      consumer.assign(partitions);
-      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions, PATIENCE);
-      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions, PATIENCE);
+      Map<TopicPartition, Long> starts = reader.starts(partitions);
+      Map<TopicPartition, Long> ends = reader.ends(partitions);
       long written = partitions.stream().filter(p -> ends.get(p) > starts.get(p)).count();
       long each = Math.max(10, events / Math.max(1, written));
-      partitions.forEach(p -> consumer.seek(p, Math.max(starts.get(p), ends.get(p) - each)));
-
       List<Entry> entries = new ArrayList<>();
-      long bytes = 0;
+      AtomicLong bytes = new AtomicLong();
+      RecordSink sink =
+          RecordSink.of(
+              record -> {
+                entries.add(Entry.of(record));
+                bytes.addAndGet(record.value().length);
+              });
       long deadline = System.nanoTime() + PATIENCE.toNanos();
-      while (System.nanoTime() < deadline
-          && bytes < MOST_BYTES
-          && consumer.paused().size() < partitions.size()) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
-          if (record.value() != null) {
-            entries.add(Entry.of(record));
-            bytes += record.value().length;
-          }
-        }
-        if (!entries.isEmpty() || !waits) {
-          consumer.pause(
-              partitions.stream().filter(p -> consumer.position(p) >= ends.get(p)).toList());
+      BooleanSupplier hasEnough = () -> System.nanoTime() > deadline || bytes.get() >= MOST_BYTES;
+      reader.readRanges(p -> Math.max(starts.get(p), ends.get(p) - each), ends, sink, hasEnough);
+      if (waits && entries.isEmpty()) {
+        reader.begin(partitions, ends::get);
+        while (entries.isEmpty() && !hasEnough.getAsBoolean()) {
+          reader.step(sink, Duration.ofMillis(100));
         }
       }
       if (entries.isEmpty()) {

@@ -1,5 +1,7 @@
 package dev.weir.cli.export;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.engine.block.JsonRows;
@@ -39,7 +41,6 @@ public final class FlatRowExporter implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(FlatRowExporter.class);
   private static final Duration POLL = Duration.ofMillis(500);
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final int ROWS_PER_TRANSACTION = 10_000;
 
   private final KafkaSettings kafka;
@@ -47,13 +48,15 @@ public final class FlatRowExporter implements AutoCloseable {
   private final FlattenersByJobVersion rows;
   private final String into;
   private final FencedWriter writer;
+
+  /** Its own, since a transaction can commit offsets only for the group of a consumer. */
   private final Consumer<byte[], byte[]> consumer;
 
   private final Map<TopicPartition, TornWindows> torn = new HashMap<>();
   private final Map<TopicPartition, SupersededRows> superseded = new HashMap<>();
 
   /** Reads corrections a second time. */
-  private final Consumer<byte[], byte[]> rereader;
+  private final TopicReader rereader;
 
   /**
    * Fences any earlier exporter. The offsets of the {@code group} say what is done, where the rows
@@ -81,7 +84,7 @@ public final class FlatRowExporter implements AutoCloseable {
                 ROWS_PER_TRANSACTION,
                 "request.timeout.ms",
                 10_000));
-    rereader = kafka.consumer(Map.of("fetch.max.wait.ms", 10, "request.timeout.ms", 10_000));
+    rereader = new TopicReader(kafka);
   }
 
   /** Copies until something fails, or the job's shards are raised. */
@@ -201,21 +204,13 @@ public final class FlatRowExporter implements AutoCloseable {
   }
 
   private SupersededRows supersededIn(TopicPartition partition) {
-    var sound = new SoundCopies(kafka, (any, offset) -> {});
     return new SupersededRows(
-        (from, until, each) -> {
-          rereader.assign(List.of(partition));
-          rereader.seek(partition, from);
-          long progressNs = System.nanoTime();
-          for (long at = from; at < until; at = rereader.position(partition)) {
-            sound.poll(rereader, POLL).stream().filter(r -> r.offset() < until).forEach(each);
-            if (rereader.position(partition) > at) {
-              progressNs = System.nanoTime();
-            } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
-              throw new TimeoutException("Cannot read " + partition + " at offset " + at);
-            }
-          }
-        },
+        (from, until, each) ->
+            rereader.readRange(
+                partition,
+                from,
+                until,
+                RecordSink.of(each).onDamage(RecordSink.Damage.MEND_OR_PASS_OVER)),
         record -> flatten(record, Source.SUPERSEDED));
   }
 
@@ -234,6 +229,6 @@ public final class FlatRowExporter implements AutoCloseable {
   public void close() {
     writer.close();
     KafkaSettings.closeNow(consumer);
-    KafkaSettings.closeNow(rereader);
+    rereader.close();
   }
 }

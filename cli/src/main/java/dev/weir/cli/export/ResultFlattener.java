@@ -188,12 +188,16 @@ public final class ResultFlattener {
    */
   public Optional<Row> flatten(byte[] record, Source source) {
     return RawResultRecord.parseWithMarks(record, 0)
-        .filter(result -> result.query().equals(query) && !result.json().has("unrecountable"))
-        .map(result -> row(result, source));
+        .filter(result -> result.query().equals(query))
+        .flatMap(
+            result ->
+                Optional.of(result.json())
+                    .filter(tree -> tree.isObject() && !tree.has("unrecountable"))
+                    .map(tree -> row(result, tree, source)));
   }
 
-  private Row row(RawResultRecord result, Source source) {
-    JsonNode record = result.json();
+  private Row row(RawResultRecord result, JsonNode tree, Source source) {
+    JsonNode record = tree;
     if (record.path("group").valueStream().anyMatch(JsonNode::isDouble)) {
       record = withExactDecimals(result.text());
     }

@@ -1,5 +1,7 @@
 package dev.weir.cli.watch;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.engine.block.JsonRows;
@@ -27,8 +29,7 @@ public final class CommittedRecordReader<T> implements AutoCloseable {
   /** One fetch of blocks can stand for a million rows. */
   private static final int MOST_AT_ONCE = 10_000;
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
-  private final SoundCopies sound;
+  private final TopicReader reader;
   private final Function<ConsumerRecord<byte[], byte[]>, Stream<T>> parser;
   private final Queue<ConsumerRecord<byte[], byte[]>> unparsed = new ArrayDeque<>();
   private final Map<TopicPartition, Long> endAtOpening;
@@ -64,27 +65,17 @@ public final class CommittedRecordReader<T> implements AutoCloseable {
       long fromMs,
       Function<ConsumerRecord<byte[], byte[]>, Stream<T>> parser) {
     this.parser = parser;
-    sound = new SoundCopies(kafka, (partition, offset) -> {});
-    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 100, "max.poll.records", 10_000));
-    List<TopicPartition> partitions =
-        consumer.partitionsFor(topic).stream()
-            .map(partition -> new TopicPartition(topic, partition.partition()))
-            .toList();
-    consumer.assign(partitions);
-    endAtOpening = consumer.endOffsets(partitions);
-    consumer
-        .offsetsForTimes(partitions.stream().collect(toMap(partition -> partition, any -> fromMs)))
-        .forEach(
-            (partition, first) ->
-                consumer.seek(
-                    partition, first == null ? endAtOpening.get(partition) : first.offset()));
+    reader = TopicReader.lasting(kafka, MOST_AT_ONCE);
+    List<TopicPartition> partitions = reader.partitionsOf(topic);
+    endAtOpening = reader.ends(partitions);
+    reader.begin(partitions, each -> reader.offsetAt(each, fromMs).orElse(endAtOpening.get(each)));
   }
 
   /** Waits a moment for more records. */
   public List<T> poll() {
     List<T> records = new ArrayList<>();
     if (unparsed.isEmpty()) {
-      unparsed.addAll(sound.poll(consumer, POLL));
+      reader.step(RecordSink.of(unparsed::add).onDamage(RecordSink.Damage.MEND_OR_PASS_OVER), POLL);
     }
     while (!unparsed.isEmpty() && records.size() < MOST_AT_ONCE) {
       parser.apply(unparsed.remove()).forEach(records::add);
@@ -94,13 +85,11 @@ public final class CommittedRecordReader<T> implements AutoCloseable {
 
   /** Whether everything that the topic held at the opening has been returned. */
   public boolean isCaughtUp() {
-    return unparsed.isEmpty()
-        && endAtOpening.entrySet().stream()
-            .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+    return unparsed.isEmpty() && reader.hasReached(endAtOpening);
   }
 
   @Override
   public void close() {
-    consumer.close();
+    reader.close();
   }
 }

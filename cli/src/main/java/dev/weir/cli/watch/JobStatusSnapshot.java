@@ -228,7 +228,7 @@ public record JobStatusSnapshot(
             marked.add(Map.entry(record.query(), record.windowEnd()));
             continue;
           }
-          ShardWindowRecord.parse(record.text().getBytes(UTF_8))
+          record.window()
               .ifPresent(
                   it ->
                       unused.merge(

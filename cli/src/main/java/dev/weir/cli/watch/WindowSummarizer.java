@@ -1,5 +1,7 @@
 package dev.weir.cli.watch;
 
+import dev.weir.engine.result.ResultRow;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.result.ShardWindowRecord;
@@ -34,7 +36,7 @@ public final class WindowSummarizer {
       window.addRows(result.block().get().published());
       return Optional.empty();
     } else if (result.isRow()) {
-      window.addRow(result);
+      result.row().ifPresent(window::addRow);
       return Optional.empty();
     }
     Optional<ShardWindowRecord> shard = result.window();
@@ -63,13 +65,23 @@ public final class WindowSummarizer {
     private boolean cutByTimestamps;
     private long appendedMs;
 
-    void addRow(RawResultRecord row) {
+    void addRow(ResultRow row) {
       rowsRead++;
-      firstArms.add(row.firstArm());
       rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
-      rowsUncertain += row.isUncertain() ? 1 : 0;
+      rowsUncertain += row.uncertain() ? 1 : 0;
       reasons.addAll(row.reasons());
-      widestArm = Math.max(widestArm, row.widestArm());
+      int measure = 0;
+      for (Bound bound : row.measures().values()) {
+        addBound(measure++, bound.estimate(), bound.low(), bound.high());
+      }
+    }
+
+    private void addBound(int measure, double estimate, double low, double high) {
+      double arm = RawResultRecord.arm(estimate, low, high);
+      widestArm = Math.max(widestArm, arm);
+      if (measure == 0) {
+        firstArms.add(arm);
+      }
     }
 
     void addRows(ResultBlock.Rows block) {
@@ -81,13 +93,7 @@ public final class WindowSummarizer {
       for (int row = 0; row < columns.size(); row++) {
         rowsDegraded += reasonsByCode.get(columns.flagCode(row)).isEmpty() ? 0 : 1;
         for (int m = 0; m < columns.measures(); m++) {
-          double arm =
-              RawResultRecord.arm(
-                  columns.estimate(row, m), columns.low(row, m), columns.high(row, m));
-          widestArm = Math.max(widestArm, arm);
-          if (m == 0) {
-            firstArms.add(arm);
-          }
+          addBound(m, columns.estimate(row, m), columns.low(row, m), columns.high(row, m));
         }
       }
     }
@@ -100,7 +106,7 @@ public final class WindowSummarizer {
       rows += counts.rows();
       reasons.addAll(window.reasons());
       late |= window.isLate();
-      cutByTimestamps |= window.isCutByTimestamps();
+      cutByTimestamps |= counts.cutBy() != null;
       appendedMs = Math.max(appendedMs, window.appendedMs());
     }
 

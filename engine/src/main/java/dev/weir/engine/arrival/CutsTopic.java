@@ -1,5 +1,6 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.NodeSightings;
@@ -72,9 +73,7 @@ final class CutsTopic implements WorkerThread.Task {
   }
 
   private CutsTopicReader reader(KafkaSettings kafka, int cutsAtATime) {
-    Map<String, Object> settings =
-        Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", cutsAtATime);
-    return new CutsTopicReader(kafka.consumer(settings), new SoundCopies(kafka), partition);
+    return new CutsTopicReader(TopicReader.lasting(kafka, cutsAtATime), partition);
   }
 
   /**

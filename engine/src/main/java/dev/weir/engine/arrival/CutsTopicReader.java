@@ -1,5 +1,8 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
+import java.util.Map;
 import dev.weir.core.cut.CutsFromDecisions;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.kafka.KafkaSettings;
@@ -14,8 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 final class CutsTopicReader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
-  private final Consumer<byte[], byte[]> consumer;
-  private final SoundCopies sound;
+  private final TopicReader topic;
   private final TopicPartition partition;
   private long endAtStart;
 
@@ -28,22 +30,20 @@ final class CutsTopicReader implements AutoCloseable {
   private long firstBoundaryMs;
   private volatile long firstTakenAtMs;
 
-  CutsTopicReader(Consumer<byte[], byte[]> consumer, SoundCopies sound, TopicPartition partition) {
-    this.sound = sound;
-    this.consumer = consumer;
+  CutsTopicReader(TopicReader topic, TopicPartition partition) {
+    this.topic = topic;
     this.partition = partition;
-    consumer.assign(List.of(partition));
   }
 
   /** Begins at most this many records before the topic's end. */
   void start(long records) {
-    long start = consumer.beginningOffsets(List.of(partition)).get(partition);
-    endAtStart = consumer.endOffsets(List.of(partition)).get(partition);
+    long start = topic.start(partition);
+    endAtStart = topic.end(partition);
     long from = Math.max(start, endAtStart - records);
     mayHaveMissedWinner = from > 0;
     firstBoundaryMs = Long.MAX_VALUE;
     firstTakenAtMs = from == 0 ? Long.MAX_VALUE : 0;
-    consumer.seek(partition, from);
+    topic.begin(List.of(partition), any -> from);
   }
 
   /**
@@ -56,14 +56,15 @@ final class CutsTopicReader implements AutoCloseable {
 
   /** Whether it has read all that the topic held at its start. */
   boolean hasCaughtUp() {
-    return consumer.position(partition) >= endAtStart;
+    return topic.hasReached(Map.of(partition, endAtStart));
   }
 
   List<WindowBoundaryCut> poll() {
     List<WindowBoundaryCut> cuts = new ArrayList<>();
-    for (var record : sound.poll(consumer, POLL)) {
-      CutJson.parse(record.value()).filter(this::counts).ifPresent(cuts::add);
-    }
+    topic.step(
+        RecordSink.of(it -> CutJson.parse(it.value()).filter(this::counts).ifPresent(cuts::add))
+            .onDamage(RecordSink.Damage.MEND_OR_FAIL),
+        POLL);
     return cuts;
   }
 
@@ -78,6 +79,6 @@ final class CutsTopicReader implements AutoCloseable {
 
   @Override
   public void close() {
-    KafkaSettings.closeNow(consumer);
+    topic.close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.sample.EventBatch;
@@ -52,11 +53,11 @@ public final class ProducerTimestampReader implements AutoCloseable {
 
   /** The first few records of each partition. */
   private List<List<Stamp>> oldest() {
-    try (var consumer = kafka.consumer(Map.of())) {
+    try (var reader = new TopicReader(kafka)) {
       List<TopicPartition> partitions =
-          input.upTo(input.count(topic -> consumer.partitionsFor(topic).size()));
-      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
-      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+          input.upTo(input.count(topic -> reader.partitionsOf(topic).size()));
+      Map<TopicPartition, Long> starts = reader.starts(partitions);
+      Map<TopicPartition, Long> ends = reader.ends(partitions);
       return partitions.stream()
           .map(each -> read(input.numberOf(each), starts.get(each), ends.get(each)))
           .toList();

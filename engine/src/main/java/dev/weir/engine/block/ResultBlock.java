@@ -1,5 +1,6 @@
 package dev.weir.engine.block;
 
+import dev.weir.engine.result.ResultRecord;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -42,7 +43,7 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
       double confidence,
       boolean late,
       List<Field> groupFields,
-      List<String> measures) {}
+      List<String> measures) implements ResultRecord {}
 
   /**
    * Each row's group, bounds and flags.

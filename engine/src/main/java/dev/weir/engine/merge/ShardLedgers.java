@@ -1,5 +1,7 @@
 package dev.weir.engine.merge;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.Ledger;
@@ -31,21 +33,15 @@ public final class ShardLedgers {
       KafkaSettings kafka, TopicNames topics, JobManifest version) {
     Map<Integer, Ledger<PublicationLedger>> ledgers = new HashMap<>();
     Map<Integer, PublicationLedger> latest = new HashMap<>();
-    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(topics.ledger()).stream()
-              .map(info -> new TopicPartition(info.topic(), info.partition()))
-              .toList();
-      consumer.assign(partitions);
-      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-      while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
-        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
-          ledgers
-              .computeIfAbsent(record.partition(), shard -> of(topics, version, shard))
-              .hear(record)
-              .ifPresent(state -> latest.put(record.partition(), state));
-        }
-      }
+    try (var reader = new TopicReader(kafka)) {
+      reader.readAll(
+          topics.ledger(),
+          RecordSink.of(
+              record ->
+                  ledgers
+                      .computeIfAbsent(record.partition(), shard -> of(topics, version, shard))
+                      .hear(record)
+                      .ifPresent(state -> latest.put(record.partition(), state))));
     }
     return latest;
   }

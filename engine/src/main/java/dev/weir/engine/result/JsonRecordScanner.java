@@ -73,6 +73,16 @@ final class JsonRecordScanner {
         && Arrays.equals(bytes, nameStart, nameEnd, name, 0, name.length);
   }
 
+  /** The current field's name. */
+  String name() throws IOException {
+    return JsonRecords.read(Arrays.copyOfRange(bytes, nameStart, nameEnd), String.class);
+  }
+
+  boolean isAtNumber() throws IOException {
+    byte first = peek();
+    return first == '-' || (first >= '0' && first <= '9');
+  }
+
   /** The index of the current field's name among some names, or -1. */
   int nameAmong(byte[][] names) {
     int place = names.length - 1;

@@ -9,7 +9,7 @@ import java.util.Optional;
  * changes no value.
  */
 public record LateMark(
-    String kind, String query, long windowStart, long windowEnd, int shard, boolean late) {
+    String kind, String query, long windowStart, long windowEnd, int shard, boolean late) implements ResultRecord {
 
   public LateMark(String query, long windowStart, long windowEnd, int shard) {
     this(RecordKind.LATE.text(), query, windowStart, windowEnd, shard, true);
@@ -21,6 +21,16 @@ public record LateMark(
         .filter(RecordKind.LATE::isOf)
         .flatMap(json -> JsonRecords.parse(json, LateMark.class))
         .filter(mark -> mark.late && mark.query != null && mark.shard >= 0);
+  }
+
+  @Override
+  public long startMs() {
+    return windowStart;
+  }
+
+  @Override
+  public long endMs() {
+    return windowEnd;
   }
 
   public byte[] toBytes() {

@@ -1,5 +1,8 @@
 package dev.weir.engine.result;
 
+import java.util.Map;
+import java.util.function.BiConsumer;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result.Basis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +33,13 @@ public final class ResultRecordReader {
     default void window(ShardWindowRecord window) throws IOException {}
   }
 
+  /** In place of a window's start or a shard that a row does not name. */
+  static final int ABSENT = Integer.MIN_VALUE;
+
+  private static final byte[] WINDOW_START = JsonRecordScanner.name("window_start");
+  private static final byte[] WINDOW_END = JsonRecordScanner.name("window_end");
+  private static final byte[] SHARD = JsonRecordScanner.name("shard");
+  private static final byte[] LATE = JsonRecordScanner.name("late");
   private static final byte[] KIND = JsonRecordScanner.name("kind");
   private static final byte[] QUERY = JsonRecordScanner.name("query");
   private static final byte[] GROUP = JsonRecordScanner.name("group");
@@ -58,16 +68,37 @@ public final class ResultRecordReader {
   private final List<String> reasons = new ArrayList<>();
   private Basis basis;
   private boolean isUncertain;
+  private long startMs;
+  private long endMs;
+  private int shard;
+  private boolean isLate;
+
+  // Null unless it is to read the names that it was not given.
+  private BiConsumer<String, ResultRow.GroupValue> otherFields;
+  private BiConsumer<String, Bound> otherMeasures;
 
   public ResultRecordReader(List<String> groupFields, List<String> measures) {
     fieldNames = groupFields.stream().map(JsonRecordScanner::name).toArray(byte[][]::new);
     measureNames = measures.stream().map(JsonRecordScanner::name).toArray(byte[][]::new);
     fields = new String[groupFields.size()];
-    estimates = new double[measures.size()];
-    lows = new double[measures.size()];
-    highs = new double[measures.size()];
-    standardErrors = new double[measures.size()];
-    replicates = new double[measures.size()];
+    int places = measures.size() + 1; // The last is for a measure of any other name.
+    estimates = new double[places];
+    lows = new double[places];
+    highs = new double[places];
+    standardErrors = new double[places];
+    replicates = new double[places];
+  }
+
+  void collectOtherNames(
+      BiConsumer<String, ResultRow.GroupValue> ofGroup, BiConsumer<String, Bound> ofMeasures) {
+    otherFields = ofGroup;
+    otherMeasures = ofMeasures;
+  }
+
+  /** The row in hand, given what was collected of it. */
+  ResultRow row(String query, Map<String, ResultRow.GroupValue> group, Map<String, Bound> bounds) {
+    return new ResultRow(
+        query, startMs, endMs, shard, isLate, group, bounds, List.copyOf(reasons), isUncertain);
   }
 
   /**
@@ -85,6 +116,8 @@ public final class ResultRecordReader {
     reasons.clear();
     basis = null;
     isUncertain = false;
+    startMs = ABSENT;
+    shard = ABSENT;
     try {
       readMembers(buffer, start, length, handler);
     } catch (UncheckedIOException | NumberFormatException e) {
@@ -130,6 +163,8 @@ public final class ResultRecordReader {
         handler.widenedRow(query);
         isUncertain = false;
         reasons.clear();
+      } else if (otherFields != null) {
+        readHeading();
       } else {
         in.skipValue();
       }
@@ -140,6 +175,20 @@ public final class ResultRecordReader {
       handler.window(
           ShardWindowRecord.bind(Arrays.copyOfRange(buffer, start, start + length))
               .orElseThrow(JsonRecordScanner::malformed));
+    }
+  }
+
+  private void readHeading() throws IOException {
+    if (in.nameIs(WINDOW_START)) {
+      startMs = (long) in.number(ABSENT);
+    } else if (in.nameIs(WINDOW_END)) {
+      endMs = (long) in.number(0);
+    } else if (in.nameIs(SHARD)) {
+      shard = (int) in.number(ABSENT);
+    } else if (in.nameIs(LATE)) {
+      isLate = "true".equals(in.text());
+    } else {
+      in.skipValue();
     }
   }
 
@@ -155,10 +204,13 @@ public final class ResultRecordReader {
   private void readGroup() throws IOException {
     while (in.nextField()) {
       int field = in.nameAmong(fieldNames);
-      if (field < 0) {
-        in.skipValue();
-      } else {
+      if (field >= 0) {
         fields[field] = in.text();
+      } else if (otherFields != null) {
+        boolean isNumber = in.isAtNumber();
+        otherFields.accept(in.name(), new ResultRow.GroupValue(String.valueOf(in.text()), isNumber));
+      } else {
+        in.skipValue();
       }
     }
   }
@@ -166,10 +218,16 @@ public final class ResultRecordReader {
   private void readMeasures() throws IOException {
     while (in.nextField()) {
       int measure = in.nameAmong(measureNames);
-      if (measure < 0) {
-        in.skipValue();
-      } else {
+      if (measure >= 0) {
         readBound(measure);
+      } else if (otherMeasures != null) {
+        String name = in.name();
+        int spare = measureNames.length;
+        readBound(spare);
+        double high = Double.isNaN(lows[spare]) ? Double.NaN : highs[spare];
+        otherMeasures.accept(name, new Bound(estimates[spare], lows[spare], high));
+      } else {
+        in.skipValue();
       }
     }
   }

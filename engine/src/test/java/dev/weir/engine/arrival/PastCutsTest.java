@@ -1,5 +1,7 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.kafka.follow.TopicReader;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.cut.AcceptedCuts;
@@ -111,9 +113,9 @@ class PastCutsTest {
   private CutsTopicReader reader() {
     readings++;
     MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
-    CutsTopicReader reader =
-        new CutsTopicReader(
-            consumer, new SoundCopies(new KafkaSettings("unused:9092", Map.of())), CUTS);
+    consumer.assign(List.of(CUTS));
+    var kafka = new KafkaSettings("unused:9092", Map.of());
+    var reader = new CutsTopicReader(new TopicReader(kafka, consumer, Duration.ZERO), CUTS);
     consumer.updateBeginningOffsets(Map.of(CUTS, 0L));
     consumer.updateEndOffsets(Map.of(CUTS, (long) topic.size()));
     for (int offset = 0; offset < topic.size(); offset++) {

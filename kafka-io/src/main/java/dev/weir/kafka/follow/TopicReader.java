@@ -1,5 +1,7 @@
 package dev.weir.kafka.follow;
 
+import org.apache.kafka.clients.consumer.Consumer;
+import java.util.Collection;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.ThreadProgress;
@@ -18,7 +20,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Reads ranges of Weir's own topics, on the caller's thread. Every method throws a {@link
+ * Reads ranges of topics on the caller's thread, whole or a step at a time. Every method throws a {@link
  * KafkaException} if Kafka refuses, or makes no progress for the reader's patience. For one thread.
  */
 public final class TopicReader implements AutoCloseable {
@@ -26,7 +28,7 @@ public final class TopicReader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final KafkaSettings kafka;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Consumer<byte[], byte[]> consumer;
   private final Duration patience;
 
   /** One that reads committed records. */
@@ -35,9 +37,21 @@ public final class TopicReader implements AutoCloseable {
   }
 
   public TopicReader(KafkaSettings kafka, IsolationLevel level, Duration patience) {
+    this(kafka, kafka.briefConsumer(level), patience);
+  }
+
+  /** It takes the consumer over. */
+  public TopicReader(KafkaSettings kafka, Consumer<byte[], byte[]> consumer, Duration patience) {
     this.kafka = kafka;
+    this.consumer = consumer;
     this.patience = patience;
-    consumer = kafka.briefConsumer(level);
+  }
+
+  /** One for going on past the end, which lets an idle broker hold its fetches. */
+  public static TopicReader lasting(KafkaSettings kafka, int recordsPerStep) {
+    Map<String, Object> settings =
+        Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", recordsPerStep);
+    return new TopicReader(kafka, kafka.consumer(settings), Duration.ofMinutes(1));
   }
 
   /** In order; empty if there is no such topic. */
@@ -48,7 +62,11 @@ public final class TopicReader implements AutoCloseable {
   }
 
   public long start(TopicPartition partition) {
-    return consumer.beginningOffsets(List.of(partition), patience).get(partition);
+    return starts(List.of(partition)).get(partition);
+  }
+
+  public Map<TopicPartition, Long> starts(List<TopicPartition> partitions) {
+    return consumer.beginningOffsets(partitions, patience);
   }
 
   public long end(TopicPartition partition) {
@@ -94,16 +112,20 @@ public final class TopicReader implements AutoCloseable {
       Map<TopicPartition, Long> ends,
       RecordSink sink,
       BooleanSupplier hasEnough) {
-    consumer.assign(ends.keySet());
-    ends.keySet().forEach(partition -> consumer.seek(partition, from.applyAsLong(partition)));
+    begin(ends.keySet(), from);
     long progressNs = System.nanoTime();
     for (long left = offsetsBefore(ends); left > 0 && !hasEnough.getAsBoolean(); ) {
-      for (var record : poll(sink)) {
+      for (var record : poll(sink, POLL)) {
         if (record.offset() < ends.get(new TopicPartition(record.topic(), record.partition()))
             && !hasEnough.getAsBoolean()) {
           sink.take(record);
         }
       }
+      // Or else a busy partition's later records would crowd out the others'.
+      consumer.pause(
+          ends.keySet().stream()
+              .filter(each -> consumer.position(each, patience) >= ends.get(each))
+              .toList());
       long before = left;
       left = offsetsBefore(ends);
       if (left < before) {
@@ -119,15 +141,32 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
+  /** Says where the next {@link #step} begins. */
+  public void begin(Collection<TopicPartition> partitions, ToLongFunction<TopicPartition> from) {
+    consumer.assign(partitions);
+    consumer.resume(partitions);
+    partitions.forEach(partition -> consumer.seek(partition, from.applyAsLong(partition)));
+  }
+
+  /** Hands over the next few records. If there are none, it waits up to so long. */
+  public void step(RecordSink sink, Duration wait) {
+    poll(sink, wait).forEach(sink::take);
+  }
+
+  /** Whether its steps have passed all that is before these offsets. */
+  public boolean hasReached(Map<TopicPartition, Long> ends) {
+    return offsetsBefore(ends) == 0;
+  }
+
   private long offsetsBefore(Map<TopicPartition, Long> ends) {
     return ends.keySet().stream()
         .mapToLong(each -> Math.max(0, ends.get(each) - consumer.position(each, patience)))
         .sum();
   }
 
-  private Iterable<ConsumerRecord<byte[], byte[]>> poll(RecordSink sink) {
+  private Iterable<ConsumerRecord<byte[], byte[]>> poll(RecordSink sink, Duration wait) {
     try {
-      return consumer.poll(POLL);
+      return consumer.poll(wait);
     } catch (KafkaException e) {
       return sink.getPast(kafka, consumer, DamagedBatches.blamedBy(e, consumer));
     }
