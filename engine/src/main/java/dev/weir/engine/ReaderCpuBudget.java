@@ -84,6 +84,12 @@ public final class ReaderCpuBudget {
     return cpus() - usedInForeground;
   }
 
+  /** How much of that the work which gives way to reading took, from 0 to 1. */
+  public double yieldingShareOfIdle() {
+    double yielding = used - usedInForeground;
+    return yielding <= 0 ? 0 : yielding / Math.max(yielding, idleCores());
+  }
+
   /** Call about once a second. */
   public void measure() {
     long nowNs = System.nanoTime();

@@ -1,12 +1,9 @@
 package dev.weir.cli.watch;
 
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
-import static java.util.stream.Collectors.toMap;
-
 import dev.weir.engine.block.JsonRows;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.SoundCopies;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,7 +15,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /** The committed records of all of a topic's partitions, from some time on. */

@@ -1,7 +1,5 @@
 package dev.weir.cli.watch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -9,7 +7,6 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.loss.InputInspection;
-import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
@@ -228,7 +225,8 @@ public record JobStatusSnapshot(
             marked.add(Map.entry(record.query(), record.windowEnd()));
             continue;
           }
-          record.window()
+          record
+              .window()
               .ifPresent(
                   it ->
                       unused.merge(

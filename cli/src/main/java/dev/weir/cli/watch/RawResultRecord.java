@@ -98,10 +98,7 @@ public record RawResultRecord(
   }
 
   public List<String> reasons() {
-    return row()
-        .map(ResultRow::reasons)
-        .or(() -> window().map(ShardWindowRecord::reasons))
-        .stream()
+    return row().map(ResultRow::reasons).or(() -> window().map(ShardWindowRecord::reasons)).stream()
         .flatMap(List::stream)
         .filter(Objects::nonNull)
         .toList();

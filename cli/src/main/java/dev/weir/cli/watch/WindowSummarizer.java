@@ -1,9 +1,9 @@
 package dev.weir.cli.watch;
 
-import dev.weir.engine.result.ResultRow;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.result.ResultRow;
 import dev.weir.engine.result.ShardWindowRecord;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.NodeSightings;
@@ -9,7 +8,7 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.SoundCopies;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Future;

@@ -1,16 +1,13 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
-import java.util.Map;
 import dev.weir.core.cut.CutsFromDecisions;
 import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.SoundCopies;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.clients.consumer.Consumer;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the proposals in the cuts topic, in order. One thread at a time. */

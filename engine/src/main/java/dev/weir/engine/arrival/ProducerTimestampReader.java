@@ -1,11 +1,11 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.kafka.log.FetchedBatch;
 import java.time.Duration;

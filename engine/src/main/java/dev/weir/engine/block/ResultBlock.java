@@ -1,6 +1,5 @@
 package dev.weir.engine.block;
 
-import dev.weir.engine.result.ResultRecord;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -8,6 +7,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.arrow.ArrowTable;
+import dev.weir.engine.result.ResultRecord;
 import dev.weir.kafka.BlockHeader;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
@@ -43,7 +43,8 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
       double confidence,
       boolean late,
       List<Field> groupFields,
-      List<String> measures) implements ResultRecord {}
+      List<String> measures)
+      implements ResultRecord {}
 
   /**
    * Each row's group, bounds and flags.

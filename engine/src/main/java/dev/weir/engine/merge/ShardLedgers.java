@@ -1,16 +1,13 @@
 package dev.weir.engine.merge;
 
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.Ledger;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import java.time.Duration;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 

@@ -27,7 +27,7 @@ final class RecountCpuThrottle {
   private static final double HEADROOM = 0.04;
 
   /** Live load may be about to rise, and other processes on the machine need CPU too. */
-  static final double MOST_SHARE = 0.5;
+  static final double MOST_SHARE = 0.75;
 
   private static final long BUCKET_MS = 20;
   private static final long RECHECK_MS = 100;
@@ -112,6 +112,8 @@ final class RecountCpuThrottle {
         live.get().readerThreads().stats().stream()
             .mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9)
             .sum();
+    // That is by the clock, and a reader takes twice as long while it shares a core with a recount.
+    liveCores /= 1 + cpu.yieldingShareOfIdle();
     double spare = Math.min(cpu.idleCores(), cpu.forReaderThreads() - liveCores);
     return Math.max(0, Math.min(spare - HEADROOM * cpu.cpus(), MOST_SHARE * cpu.cpus()));
   }

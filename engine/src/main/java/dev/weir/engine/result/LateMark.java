@@ -9,7 +9,8 @@ import java.util.Optional;
  * changes no value.
  */
 public record LateMark(
-    String kind, String query, long windowStart, long windowEnd, int shard, boolean late) implements ResultRecord {
+    String kind, String query, long windowStart, long windowEnd, int shard, boolean late)
+    implements ResultRecord {
 
   public LateMark(String query, long windowStart, long windowEnd, int shard) {
     this(RecordKind.LATE.text(), query, windowStart, windowEnd, shard, true);

@@ -1,7 +1,5 @@
 package dev.weir.engine.result;
 
-import java.util.Map;
-import java.util.function.BiConsumer;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result.Basis;
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Reads rows in place, and the {@code window} records among them. Members may come in any order, so
@@ -208,7 +208,8 @@ public final class ResultRecordReader {
         fields[field] = in.text();
       } else if (otherFields != null) {
         boolean isNumber = in.isAtNumber();
-        otherFields.accept(in.name(), new ResultRow.GroupValue(String.valueOf(in.text()), isNumber));
+        otherFields.accept(
+            in.name(), new ResultRow.GroupValue(String.valueOf(in.text()), isNumber));
       } else {
         in.skipValue();
       }

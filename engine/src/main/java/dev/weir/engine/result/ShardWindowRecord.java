@@ -59,7 +59,8 @@ public record ShardWindowRecord(
     long stragglersIncluded,
     CutDoubt startDoubt,
     CutDoubt endDoubt,
-    ShardWindowRecord asCut) implements ResultRecord {
+    ShardWindowRecord asCut)
+    implements ResultRecord {
 
   /** The year 10000, which RFC 3339 cannot write. */
   private static final long LATEST_MS = 253_402_300_800_000L;

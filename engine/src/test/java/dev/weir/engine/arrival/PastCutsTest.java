@@ -1,7 +1,5 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.kafka.follow.TopicReader;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.cut.AcceptedCuts;
@@ -9,7 +7,8 @@ import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.SoundCopies;
+import dev.weir.kafka.follow.TopicReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

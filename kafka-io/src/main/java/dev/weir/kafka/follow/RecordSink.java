@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -57,7 +56,9 @@ public record RecordSink(
 
   /** Moves a consumer past the damage at which it has stopped, and gives what could be saved. */
   List<ConsumerRecord<byte[], byte[]>> getPast(
-      KafkaSettings kafka, org.apache.kafka.clients.consumer.Consumer<byte[], byte[]> consumer, TopicPartition damaged) {
+      KafkaSettings kafka,
+      org.apache.kafka.clients.consumer.Consumer<byte[], byte[]> consumer,
+      TopicPartition damaged) {
     return switch (damage) {
       case MEND_OR_FAIL -> new SoundCopies(kafka).mend(consumer, damaged);
       case MEND_OR_PASS_OVER -> new SoundCopies(kafka, onPassedOver).mend(consumer, damaged);

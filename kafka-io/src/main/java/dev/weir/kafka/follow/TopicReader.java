@@ -1,27 +1,27 @@
 package dev.weir.kafka.follow;
 
-import org.apache.kafka.clients.consumer.Consumer;
-import java.util.Collection;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.ThreadProgress;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Reads ranges of topics on the caller's thread, whole or a step at a time. Every method throws a {@link
- * KafkaException} if Kafka refuses, or makes no progress for the reader's patience. For one thread.
+ * Reads ranges of topics on the caller's thread, whole or a step at a time. Every method throws a
+ * {@link KafkaException} if Kafka refuses, or makes no progress for the reader's patience. For one
+ * thread.
  */
 public final class TopicReader implements AutoCloseable {
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(30);
