@@ -61,7 +61,12 @@ public final class ProduceConnection implements Closeable {
     head.putInt(0).flip(); // The size of the records.
   }
 
-  /** Packs records into one batch, outside the heap so that a socket takes it without a copy. */
+  /** Packs records into one LZ4 batch, outside the heap so that a socket takes it without a copy. */
+  public static ByteBuffer pack(List<byte[]> keys, List<byte[]> values, long timestampMs) {
+    return pack(keys, values, timestampMs, "lz4");
+  }
+
+  /** The same with any codec. */
   public static ByteBuffer pack(
       List<byte[]> keys, List<byte[]> values, long timestampMs, String codec) {
     SimpleRecord[] records = new SimpleRecord[values.size()];

@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
       OneReaderCostCommand.class,
       InputCostCommand.class,
       ManyGroupsCostCommand.class,
+      ManyGroupsTrialCommand.class,
       PublishingCostCommand.class,
       PlacementBenchCommand.class,
       UniformShedderCommand.class,

@@ -7,8 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A pinned broker that keeps every event while a trial lasts, and none afterwards. */
@@ -19,19 +18,17 @@ final class TrialBroker implements AutoCloseable {
   private final LocalKafka kafka;
 
   TrialBroker(Path folder, CoreSet cores) throws IOException {
-    this(folder, cores, settings -> {});
+    this(folder, cores, builder -> builder);
   }
 
-  TrialBroker(Path folder, CoreSet cores, Consumer<Map<String, String>> change) throws IOException {
+  TrialBroker(Path folder, CoreSet cores, UnaryOperator<LocalKafka.Builder> change) throws IOException {
     log = Files.createDirectories(folder.resolve("kafka"));
     cleanUp = CleanupOnExit.of("sleep 1; rm -rf \"$1\"", log.toString());
     kafka =
-        LocalKafka.in(log)
+        change.apply(LocalKafka.in(log)
             .prefix(id -> cores.pin(List.of()))
             .jvmFlag(CpuTime.KEEP_COMPILERS)
-            .set("log.retention.bytes", -1)
-            .configure((address, settings) -> change.accept(settings))
-            .start();
+            .set("log.retention.bytes", -1)).start();
   }
 
   LocalKafka kafka() {

@@ -54,6 +54,12 @@ public final class GeneratedAdEvent {
     return "pub-" + (100 + publisher);
   }
 
+  /** Puts it in another group, for a load that chooses its own. Its partition stays as it was. */
+  public void moveTo(long otherCampaign, int otherRegion) {
+    campaign = otherCampaign;
+    region = otherRegion;
+  }
+
   /** The campaign's number. The big ones come first; passing ones lie beyond the load's count. */
   public long campaign() {
     return campaign;
