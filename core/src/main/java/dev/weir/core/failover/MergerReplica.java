@@ -28,7 +28,7 @@ import java.util.TreeMap;
 
 /**
  * One of a shard's two mergers, as a {@linkplain ReplicaState state machine}. Both replicas read
- * every partial and draft every result. The leader publishes. The standby claims the shard if the
+ * every partial, and draft every result that is not long. The leader publishes. The standby claims the shard if the
  * leader's heartbeats stop, or if a due window does not appear in the ledger. So a takeover waits
  * for no consumer group, and is as quick on a Kafka with stock settings.
  *
@@ -268,12 +268,13 @@ public final class MergerReplica {
       log.poll(WATCH_MS, records);
       return;
     }
-    Merger.Draft draft = merger.draft(due.get());
     // A standby serializes the result too, so that it is ready to take over and its code is
     // compiled.
-    render(draft);
+    if (state == LEADER || merger.standbyShouldDraft()) {
+      render(merger.draft(due.get()));
+    }
     if (state == LEADER) {
-      write(draft);
+      write(merger.draft(due.get()));
     } else if (mayClaim && merger.standbyShouldPublish(due.get(), nowMs)) {
       claim();
     } else {

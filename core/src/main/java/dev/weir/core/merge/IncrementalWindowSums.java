@@ -20,6 +20,7 @@ final class IncrementalWindowSums {
   private final int room;
   private long windowMs;
   private int offered;
+  private int lastTailStrata;
   private DisjointPartials added;
 
   /** Null if it holds no window. */
@@ -69,6 +70,19 @@ final class IncrementalWindowSums {
         sums.add(partials.get(offered));
       }
     }
+    sums.table().groupTail();
+  }
+
+  /** How many strata the tail of the live window has so far, or that of the last had, if more. */
+  int tailStrata() {
+    return Math.max(lastTailStrata, sums == null ? 0 : sums.table().tailStrata());
+  }
+
+  /** Whether {@link #take} would have nothing left to add. */
+  boolean hasAdded(long ofWindowMs, List<Partial> chosen) {
+    return sums != null
+        && ofWindowMs == windowMs
+        && Set.copyOf(chosen).equals(Set.copyOf(sums.partials()));
   }
 
   void forget(long ofWindowMs) {
@@ -85,6 +99,7 @@ final class IncrementalWindowSums {
     WindowSums all = carriesOn ? sums : emptySums();
     forget(ofWindowMs);
     chosen.stream().filter(partial -> !carriesOn || !added.has(partial)).forEach(all::add);
+    lastTailStrata = all.table().tailStrata();
     return all;
   }
 }

@@ -70,6 +70,17 @@ public final class Merger {
   private static final long STANDBY_WAIT_WHEN_LATE_MS = 3000;
 
   /**
+   * It waits a millisecond longer for so many strata of a tail. A node closes all its shards at
+   * once, and a standby that fenced a leader for being busy would only begin the same work again.
+   */
+  private static final int TAIL_STRATA_PER_MS = 25;
+
+  /** A standby leaves a window with a longer tail to the leader, until it must publish it. */
+  private static final int LONGEST_TAIL_ALWAYS_DRAFTED = 5000;
+
+  private static final Runnable NOTHING = () -> {};
+
+  /**
    * What one merger is given.
    *
    * @param waitsForAll whether to be late rather than incomplete
@@ -107,6 +118,9 @@ public final class Merger {
   private PastStratumRates pastRates = PastStratumRates.NONE;
 
   private double rowsKeptShare = 1;
+  /** What a standby has yet to learn from a window that it did not draft. */
+  private Runnable lesson = NOTHING;
+
   private boolean hasRehearsed;
   private boolean hasRehearsedSkipping;
 
@@ -229,6 +243,7 @@ public final class Merger {
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
     } else if (isNew && windowMs <= schedule.windowOf(nowMs)) {
+      catchUpOnLearning();
       running.offer(windowMs, pending(windowMs).partials());
     }
   }
@@ -417,9 +432,18 @@ public final class Merger {
    */
   public boolean standbyShouldPublish(long windowMs, long nowMs) {
     long dueSinceMs = pending(windowMs).dueSinceMs;
-    return dueSinceMs + STANDBY_WAIT_MS <= schedule.abandonMs(windowMs)
-        ? nowMs >= dueSinceMs + STANDBY_WAIT_MS
-        : nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + STANDBY_WAIT_WHEN_LATE_MS;
+    long busyMs = running.tailStrata() / TAIL_STRATA_PER_MS;
+    return dueSinceMs + busyMs + STANDBY_WAIT_MS <= schedule.abandonMs(windowMs)
+        ? nowMs >= dueSinceMs + busyMs + STANDBY_WAIT_MS
+        : nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + busyMs + STANDBY_WAIT_WHEN_LATE_MS;
+  }
+
+  /**
+   * Whether a standby should draft each window, to be ready. A long one would take the CPU from the
+   * shards that its node leads, just when they need it.
+   */
+  public boolean standbyShouldDraft() {
+    return running.tailStrata() <= LONGEST_TAIL_ALWAYS_DRAFTED;
   }
 
   /**
@@ -429,14 +453,8 @@ public final class Merger {
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
-      window.earlier = lastPublishedBefore(windowMs);
-      boolean isBeforeFinal = ledger.has(windowMs - schedule.windowLengthMs());
-      List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
-      if (hasLostInput(windowMs)) {
-        used.replaceAll(MergeDecision.Used::asLossy);
-      } else if (gaps.isInDoubt(windowMs, schedule.endMs(windowMs))) {
-        used.replaceAll(MergeDecision.Used::inDoubt);
-      }
+      catchUpOnLearning();
+      List<MergeDecision.Used> used = used(windowMs);
       List<Partial> chosen = window.cover().partials();
       WindowSums sums =
           window.lessRoom > 0
@@ -445,6 +463,19 @@ public final class Merger {
       window.draft = draft(windowMs, sums, used, window.isFinished(partitions));
     }
     return window.draft;
+  }
+
+  private List<MergeDecision.Used> used(long windowMs) {
+    PendingWindow window = pending(windowMs);
+    window.earlier = lastPublishedBefore(windowMs);
+    boolean isBeforeFinal = ledger.has(windowMs - schedule.windowLengthMs());
+    List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
+    if (hasLostInput(windowMs)) {
+      used.replaceAll(MergeDecision.Used::asLossy);
+    } else if (gaps.isInDoubt(windowMs, schedule.endMs(windowMs))) {
+      used.replaceAll(MergeDecision.Used::inDoubt);
+    }
+    return used;
   }
 
   /**
@@ -604,6 +635,7 @@ public final class Merger {
     if (settings.waitsForAll() && hasNewOldest) {
       resumedMs = nowMs; // Readers fill gaps one window at a time, oldest first.
     }
+    pending.keySet().stream().filter(committed::has).toList().forEach(this::postponeLearning);
     ledger = committed;
     ledgerMovedMs = nowMs;
     awaited.settle(committed);
@@ -617,11 +649,7 @@ public final class Merger {
           pending(previousMs).precedes(window.draft.decision().used());
         }
         if (window.draft != null && windowMs > learnedWindowMs && window.isWorthLearning()) {
-          learnedWindowMs = windowMs;
-          plan = planner.learn(window.draft.sums());
-          pastRates = PastStratumRates.of(compiled, window.draft.sums());
-          window.draft.sums().strata().forEach(StratumSums::settle);
-          rowsKeptShare = window.draft.sums().rowsKeptShare();
+          learn(windowMs, window.draft.sums());
         }
         if (window.draft != null) {
           running.release(window.draft.sums());
@@ -634,6 +662,39 @@ public final class Merger {
     if (hasNewOldest) {
       spool.clear();
     }
+  }
+
+  /** A standby learns from a long window after the close, when the next one's partials come. */
+  private void postponeLearning(long windowMs) {
+    PendingWindow window = pending(windowMs);
+    if (window.draft == null
+        && !standbyShouldDraft()
+        && windowMs > learnedWindowMs
+        && window.isFinished(partitions)
+        && running.hasAdded(windowMs, window.cover().partials())) {
+      List<MergeDecision.Used> used = used(windowMs);
+      WindowSums sums = running.take(windowMs, window.cover().partials());
+      lesson =
+          () -> {
+            sums.close(used, pastRates);
+            learn(windowMs, sums);
+            running.release(sums);
+          };
+    }
+  }
+
+  private void catchUpOnLearning() {
+    Runnable due = lesson;
+    lesson = NOTHING;
+    due.run();
+  }
+
+  private void learn(long windowMs, WindowSums sums) {
+    learnedWindowMs = windowMs;
+    plan = planner.learn(sums);
+    pastRates = PastStratumRates.of(compiled, sums);
+    sums.strata().forEach(StratumSums::settle);
+    rowsKeptShare = sums.rowsKeptShare();
   }
 
   public PublicationLedger ledger() {

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.CompiledJob;
@@ -20,6 +21,7 @@ final class StratumGroups {
   final GroupDictionary groups = new GroupDictionary();
 
   private int[] groupOf = {};
+  private int assigned = WindowStrata.FIRST;
 
   /** By source and stratum. Null for a source that takes every stratum. */
   private final boolean[][] passes;
@@ -55,23 +57,29 @@ final class StratumGroups {
     Arrays.setAll(passes, s -> conditions[s].equals(Condition.ALWAYS) ? null : new boolean[0]);
   }
 
-  /** Forgets the last strata that it was given, and takes these. */
-  void assign(GroupNames strata) {
+  /** Forgets the strata that it was given. */
+  void clear() {
     groups.clear();
+    assigned = WindowStrata.FIRST;
+  }
+
+  /** Takes the strata that have come since it was last given these names. */
+  void assign(GroupNames strata) {
     if (groupOf.length < strata.size()) {
-      groupOf = new int[strata.size() + strata.size() / 8];
-      Arrays.setAll(passes, s -> passes[s] == null ? null : new boolean[groupOf.length]);
+      groupOf = FlatArrays.reserve(groupOf, strata.size());
+      Arrays.setAll(passes, s -> passes[s] == null ? null : Arrays.copyOf(passes[s], groupOf.length));
     }
 
     int[] starts = new int[NAMES_IN_A_BLOCK];
     int[] lengths = new int[NAMES_IN_A_BLOCK];
     int[] numbers = new int[NAMES_IN_A_BLOCK];
-    for (int first = WindowStrata.FIRST; first < strata.size(); first += NAMES_IN_A_BLOCK) {
+    for (int first = assigned; first < strata.size(); first += NAMES_IN_A_BLOCK) {
       int count = Math.min(NAMES_IN_A_BLOCK, strata.size() - first);
       spellBlock(strata, first, count, starts, lengths);
       groups.addAll(block, starts, lengths, count, numbers);
       System.arraycopy(numbers, 0, groupOf, first, count);
     }
+    assigned = strata.size();
   }
 
   private void spellBlock(GroupNames strata, int first, int count, int[] starts, int[] lengths) {

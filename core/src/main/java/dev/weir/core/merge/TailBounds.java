@@ -34,6 +34,9 @@ final class TailBounds {
   /** A group's mean event is shrunk towards its peers', which has the weight of this many. */
   private static final double TYPICAL_EVENTS = 1;
 
+  /** An estimate below this is rounded to so many parts of a unit, and any other to whole units. */
+  private static final double ESTIMATE_PARTS = 10_000;
+
   private static final double IN_NO_BLOCK = Replicates.pack(new double[Replicates.COUNT]);
 
   /**
@@ -164,12 +167,25 @@ final class TailBounds {
     // A sum of few events is skewed to the right.
     double above = confidence.arm(variance, reach) + reach / 2;
     Bound bound =
-        new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped);
+        withFewDigits(
+            new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped));
     // Over many windows some events do escape, though no row of theirs shows a variance.
     double error = Math.max(deviations[group], mean * peers.deviation());
     // Its blocks are not kept apart, so if it is in any, totals must take it to err with all
     // others.
     double replicates = deviations[group] == 0 ? IN_NO_BLOCK : Double.NaN;
     return learned ? bound.withError(SkippedRangeBounds.withFewDigits(error), replicates) : bound;
+  }
+
+  /**
+   * Seventeen digits would take most of a row's time and bytes, and such a bound has two that mean
+   * anything. Its ends move outwards. Totals add the estimates up, so those keep more digits.
+   */
+  private static Bound withFewDigits(Bound bound) {
+    double parts = bound.estimate() < ESTIMATE_PARTS ? ESTIMATE_PARTS : 1;
+    double low = bound.low() < 100 ? Math.floor(8 * bound.low()) / 8 : Math.floor(bound.low());
+    double high = SkippedRangeBounds.withFewDigits(bound.high());
+    double estimate = Math.rint(bound.estimate() * parts) / parts;
+    return new Bound(Math.max(low, Math.min(high, estimate)), low, high);
   }
 }

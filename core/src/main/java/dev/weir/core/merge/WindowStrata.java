@@ -50,7 +50,7 @@ final class WindowStrata {
   private final Optional<QueryGroupShare> share;
   private final GroupDictionary names;
 
-  /** By query. Each is worked out afresh when it is asked for. */
+  /** By query. Each is brought up to date when it is asked for. */
   private final List<StratumGroups> groups;
 
   /** The sums of the numbers below {@link #FIRST}, and then the head. */
@@ -89,6 +89,7 @@ final class WindowStrata {
                         .map(output -> new StratumGroups(compiled, output))
                         .toList());
     names.clear();
+    groups.forEach(StratumGroups::clear);
     plain.clear();
     Arrays.fill(places, 0);
     blocks = new TailBlocks(compiled.terms().size());
@@ -298,6 +299,7 @@ final class WindowStrata {
   private void evict(int keeping) {
     var eviction = new Eviction(compiled, this, keeping);
     int[] kept = names.retain(stratum -> stratum < FIRST || eviction.keeps(stratum));
+    groups.forEach(StratumGroups::clear);
     plain.retain(kept);
     blocks.retain(hasBlocks ? kept : new int[0]);
     FlatArrays.retain(places, 1, kept);
@@ -314,7 +316,7 @@ final class WindowStrata {
   }
 
   private long roomUsed() {
-    return room.usedWith(size() - studied.size(), names().start(size()) - names().start(FIRST));
+    return room.usedWith(tailStrata(), names().start(size()) - names().start(FIRST));
   }
 
   /** A room that holds about half of it. The head of a small room takes half the units. */
@@ -338,14 +340,25 @@ final class WindowStrata {
     return names.names();
   }
 
-  /** A query's groups as they are now, until this is called again. */
+  /** A query's groups as they are now, until more strata come. */
   StratumGroups groupsOf(int query) {
     groups.get(query).assign(names());
     return groups.get(query);
   }
 
+  /** Does now what the close would otherwise have to. */
+  void groupTail() {
+    if (hasTail()) {
+      groups.forEach(ofQuery -> ofQuery.assign(names()));
+    }
+  }
+
   boolean hasTail() {
-    return size() > studied.size();
+    return tailStrata() > 0;
+  }
+
+  int tailStrata() {
+    return size() - studied.size();
   }
 
   boolean isInTail(int stratum) {

@@ -17,6 +17,13 @@ public final class JsonRecordBuilder {
   private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte QUOTE = '"';
 
+  /** A whole number of these parts of 1 is written without Jackson, at a tenth of the cost. */
+  private static final int SHORT_FRACTION = 100_000;
+
+  // Outside this range, Jackson writes an exponent.
+  private static final double LEAST_PLAIN = 1e-3;
+  private static final double MOST_PLAIN = 1e7;
+
   private byte[] bytes = new byte[1024];
   private int size;
 
@@ -82,7 +89,26 @@ public final class JsonRecordBuilder {
     if (value == Math.rint(value) && Math.abs(value) < 0x1p62) {
       return number((long) value);
     }
-    return raw(NumberOutput.toString(value, true));
+    double magnitude = Math.abs(value);
+    double units = Math.rint(magnitude * SHORT_FRACTION);
+    return magnitude >= LEAST_PLAIN && magnitude < MOST_PLAIN && units / SHORT_FRACTION == magnitude
+        ? shortFraction(value < 0, (long) units)
+        : raw(NumberOutput.toString(value, true));
+  }
+
+  /** With so few digits, no shorter decimal stands for the same double. */
+  private JsonRecordBuilder shortFraction(boolean isNegative, long units) {
+    if (isNegative) {
+      raw((byte) '-');
+    }
+    int point = number(units / SHORT_FRACTION).size();
+    // The leading 1 keeps the fraction's first zeros, and the point then takes its place.
+    number(SHORT_FRACTION + units % SHORT_FRACTION);
+    bytes[point] = '.';
+    while (bytes[size - 1] == '0') {
+      size--;
+    }
+    return this;
   }
 
   /** What it has written is at the start of this. */

@@ -1,5 +1,6 @@
 package dev.weir.engine.block;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -23,6 +24,7 @@ public final class RowJson {
   private static final byte[] UNCERTAIN = ",\"uncertain\":true".getBytes(UTF_8);
   private static final byte[] AS_CUT = ",\"as_cut\":".getBytes(UTF_8);
   private static final byte END = '}';
+  private static final int SMALL_COUNTS = 64;
 
   private final ResultBlock.Heading heading;
   private final ResultBlock.Rows published;
@@ -34,6 +36,9 @@ public final class RowJson {
   private final byte[] rowStart;
   private final byte[][] beforeField;
   private final byte[][] beforeMeasure;
+
+  /** By measure and value, the whole text of a small exact count that has been met. */
+  private final byte[][][] smallCounts;
 
   // What follows a row's last measure, by the code of its flags.
   private final List<byte[]> publishedEnds;
@@ -55,6 +60,7 @@ public final class RowJson {
       json.raw(i == 0 ? "},\"measures\":{" : "},").string(heading.measures().get(i));
       beforeMeasure[i] = json.raw(":{\"estimate\":").take();
     }
+    smallCounts = new byte[beforeMeasure.length][SMALL_COUNTS][];
     publishedEnds = endsOf(published);
     asCutEnds = asCut == null ? List.of() : endsOf(asCut);
   }
@@ -117,7 +123,7 @@ public final class RowJson {
     ResultRows columns = rows.columns();
     writeGroup(columns.names().buffer(), columns.names().start(row), json.raw(rowStart));
     for (int measure = 0; measure < beforeMeasure.length; measure++) {
-      writeBound(columns, row, measure, json.raw(beforeMeasure[measure]));
+      writeMeasure(columns, row, measure, json);
     }
     json.raw(ends.get(columns.flagCode(row)));
     if (rows.uncertain().get(row)) {
@@ -137,6 +143,28 @@ public final class RowJson {
         json.raw(fields[i].literal(new String(names, start, end - start, UTF_8)));
       }
       start = end + 1;
+    }
+  }
+
+  private void writeMeasure(ResultRows columns, int row, int measure, JsonRecordBuilder json) {
+    double estimate = columns.estimate(row, measure);
+    int count = (int) estimate;
+    boolean isSmallCount =
+        count == estimate
+            && count >= 0
+            && count < SMALL_COUNTS
+            && columns.low(row, measure) == estimate
+            && columns.high(row, measure) == estimate
+            && Double.isNaN(columns.standardError(row, measure))
+            && Double.isNaN(columns.replicates(row, measure));
+    if (isSmallCount && smallCounts[measure][count] != null) {
+      json.raw(smallCounts[measure][count]);
+      return;
+    }
+    int start = json.size();
+    writeBound(columns, row, measure, json.raw(beforeMeasure[measure]));
+    if (isSmallCount) {
+      smallCounts[measure][count] = Arrays.copyOfRange(json.buffer(), start, json.size());
     }
   }
 
