@@ -28,9 +28,9 @@ import java.util.TreeMap;
 
 /**
  * One of a shard's two mergers, as a {@linkplain ReplicaState state machine}. Both replicas read
- * every partial, and draft every result that is not long. The leader publishes. The standby claims the shard if the
- * leader's heartbeats stop, or if a due window does not appear in the ledger. So a takeover waits
- * for no consumer group, and is as quick on a Kafka with stock settings.
+ * every partial, and draft every result that is not long. The leader publishes. The standby claims
+ * the shard if the leader's heartbeats stop, or if a due window does not appear in the ledger. So a
+ * takeover waits for no consumer group, and is as quick on a Kafka with stock settings.
  *
  * <p>No result is published twice, whatever the timing: a claim fences every earlier leader, a
  * leader has read the ledger up to its own claim, and it resigns after any failed request, whose
@@ -105,6 +105,7 @@ public final class MergerReplica {
   private final Observer observer;
   private final FailureDetector detector;
   private final ElectionBackoff backoff;
+  private final LeaderShare share;
   private final ShardLog.Listener records = new Records();
 
   private volatile ReplicaState state = CATCHING_UP;
@@ -147,6 +148,7 @@ public final class MergerReplica {
     composes = setup.settings().shard() == 0 && setup.compiled().job().composes();
     detector = new FailureDetector(setup.node());
     backoff = new ElectionBackoff(setup.seed());
+    share = new LeaderShare(setup.node(), setup.settings().shard(), schedule);
     ledgerAtStart = PublicationLedger.startingAt(setup.firstWindowMs());
   }
 
@@ -228,6 +230,10 @@ public final class MergerReplica {
     }
     boolean mayClaim = state == STANDBY && !(backoff.yields(nowMs) && detector.mayHaveRival(nowMs));
     if (mayClaim && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
+      claim();
+      return;
+    }
+    if (mayClaim && !merger.standbyShouldDraft() && share.isTurn(replicas, owedSinceMs, nowMs)) {
       claim();
       return;
     }

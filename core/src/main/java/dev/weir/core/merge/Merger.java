@@ -118,6 +118,7 @@ public final class Merger {
   private PastStratumRates pastRates = PastStratumRates.NONE;
 
   private double rowsKeptShare = 1;
+
   /** What a standby has yet to learn from a window that it did not draft. */
   private Runnable lesson = NOTHING;
 

@@ -67,7 +67,8 @@ final class StratumGroups {
   void assign(GroupNames strata) {
     if (groupOf.length < strata.size()) {
       groupOf = FlatArrays.reserve(groupOf, strata.size());
-      Arrays.setAll(passes, s -> passes[s] == null ? null : Arrays.copyOf(passes[s], groupOf.length));
+      Arrays.setAll(
+          passes, s -> passes[s] == null ? null : Arrays.copyOf(passes[s], groupOf.length));
     }
 
     int[] starts = new int[NAMES_IN_A_BLOCK];

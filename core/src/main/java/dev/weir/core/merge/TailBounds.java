@@ -168,7 +168,8 @@ final class TailBounds {
     double above = confidence.arm(variance, reach) + reach / 2;
     Bound bound =
         withFewDigits(
-            new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped));
+            new ErrorMargins(value + skipped[group], below, above)
+                .within(value, value + mostSkipped));
     // Over many windows some events do escape, though no row of theirs shows a variance.
     double error = Math.max(deviations[group], mean * peers.deviation());
     // Its blocks are not kept apart, so if it is in any, totals must take it to err with all

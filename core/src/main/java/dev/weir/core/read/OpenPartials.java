@@ -296,6 +296,8 @@ final class OpenPartials {
         var header =
             new Partial.Header(ids.getAsLong(), source, windowMs, List.copyOf(window.spans));
         outputs.add(scanners.sizeLimit.finish(scanner(windowMs), header));
+        scanners.throughput.countPartial(
+            window.scanner.eventsRead(), window.scanner.eventsDecodedPlainly());
         window.spans.clear();
         scanners.strata = Math.max(window.scanner.strata(), scanners.strata / 2);
         if (stays) { // Its reservoirs carry on into the next partial.

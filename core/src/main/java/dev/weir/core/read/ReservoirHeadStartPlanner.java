@@ -46,6 +46,12 @@ final class ReservoirHeadStartPlanner {
   /** The rest of the spare time is for a pause or a wrong forecast. */
   private static final double SPARE_USED = 0.85;
 
+  /**
+   * With this share of the events in strata too small to sample, a level past the target would cost
+   * the largest groups their bounds and save only a few percent of the work.
+   */
+  private static final double LONG_TAIL = 0.15;
+
   private static final int BISECTIONS = 12;
 
   private final ThroughputEstimator throughput;
@@ -68,14 +74,17 @@ final class ReservoirHeadStartPlanner {
     if (decodesAt.applyAsDouble(WITHIN_TARGET * all) <= spare) {
       return lowestLevel(decodesAt, wanted, SAFE * all, WITHIN_TARGET * all);
     }
+    double toRead = Math.min(window.left(), throughput.speedAt(keptShare) * window.leftMs());
+    double allRead = window.read() + toRead;
+    if (!window.keysAreHashed() && throughput.plainShare() > LONG_TAIL) {
+      return WITHIN_TARGET * allRead;
+    }
     // Skipping would lose the exact counts. So before it skips, a reader goes down to half the
     // decodes at which skipping would give narrower bounds.
     boolean mayMissTarget = !window.keysAreHashed() && spare >= keptShare * window.left() / 2;
     if (mayMissTarget && decodesAt.applyAsDouble(MOST * all) <= spare) {
       return lowestLevel(decodesAt, wanted, WITHIN_TARGET * all, MOST * all);
     }
-    double toRead = Math.min(window.left(), throughput.speedAt(keptShare) * window.leftMs());
-    double allRead = window.read() + toRead;
     return window.keysAreHashed()
         ? SAFE * allRead
         : lowestLevel(

@@ -29,6 +29,9 @@ final class ThroughputEstimator {
 
   private static final double TELLING_VARIANCE = 0.01;
 
+  /** A partial with so many events moves the {@link #plainShare} halfway to its own. */
+  private static final double TELLING_EVENTS = 500_000;
+
   /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
@@ -69,6 +72,7 @@ final class ThroughputEstimator {
 
   private double decodeScans = USUAL_DECODE_SCANS;
   private double idleMs;
+  private double plainShare;
 
   // In the present tick.
   private long events;
@@ -90,6 +94,18 @@ final class ThroughputEstimator {
     count(eventsRead, eventsDecoded);
     sampled += eventsRead;
     decodedTimesLevel += (double) eventsDecoded * level;
+  }
+
+  /** Notes how many of a finished partial's events were in strata too small to sample. */
+  void countPartial(long eventsRead, long decodedPlainly) {
+    double weight = (double) eventsRead / ((double) eventsRead + TELLING_EVENTS);
+    plainShare +=
+        weight * ((double) decodedPlainly / (double) Math.max(1, eventsRead) - plainShare);
+  }
+
+  /** The share of events that are decoded whatever the reservoirs' thresholds. */
+  double plainShare() {
+    return plainShare;
   }
 
   /**

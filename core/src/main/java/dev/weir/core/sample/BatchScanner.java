@@ -151,7 +151,7 @@ public final class BatchScanner {
     unknownSchemas.clear();
     schemas.clear();
     rows.reset();
-    eventsRead = sampler.decoded = 0;
+    eventsRead = sampler.decoded = sampler.decodedPlainly = 0;
     sampler.invalid.clear();
     block = 0;
     sampledAny = false;
@@ -273,6 +273,11 @@ public final class BatchScanner {
 
   public long eventsDecoded() {
     return sampler.decoded;
+  }
+
+  /** Those of them that are in strata too small to sample. */
+  public long eventsDecodedPlainly() {
+    return sampler.decodedPlainly;
   }
 
   public int strata() {

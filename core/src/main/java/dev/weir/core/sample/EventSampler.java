@@ -55,6 +55,7 @@ final class EventSampler {
 
   // The partial that is being built.
   long decoded;
+  long decodedPlainly;
   final InvalidEventTally invalid;
 
   EventSampler(
@@ -339,6 +340,7 @@ final class EventSampler {
 
   /** Adds a decoded event to a stratum that has no cell. */
   private void addPlain(int number, boolean keyed, boolean valid) {
+    decodedPlainly++;
     judge(number, keyed, valid, 1);
     for (int term = 0; term < terms.length; term++) {
       plainValues[term] = valueIn(term);

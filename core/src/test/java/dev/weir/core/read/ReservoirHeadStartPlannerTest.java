@@ -13,10 +13,10 @@ class ReservoirHeadStartPlannerTest {
 
   private static final double CAPACITY = 1e6;
 
+  private final ThroughputEstimator throughput = new ThroughputEstimator();
   private final ReservoirHeadStartPlanner planner;
 
   ReservoirHeadStartPlannerTest() {
-    ThroughputEstimator throughput = new ThroughputEstimator();
     for (int tick = 0; tick < 100; tick++) {
       throughput.countSampled(20_000, 20_000, CAPACITY);
       throughput.tick(50, 1);
@@ -38,6 +38,13 @@ class ReservoirHeadStartPlannerTest {
   @Test
   void withSpreadKeysTheTargetIsGivenUpBeforeExactCounts() {
     assertThat(shareAssumed(8.8e6, false)).isBetween(0.75, 4.0);
+  }
+
+  @Test
+  void withALongTailTheTargetIsKept() {
+    throughput.countPartial(4_000_000, 1_200_000);
+
+    assertThat(shareAssumed(8.8e6, false)).isBetween(1 / 6.0, 0.75);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.weir.engine.block;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.Field;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class JsonRecordBuilderTest {
@@ -25,6 +27,19 @@ class JsonRecordBuilderTest {
     String text = "x".repeat(5000);
 
     assertThat(json.string(text).take()).asString(UTF_8).isEqualTo('"' + text + '"');
+  }
+
+  @Test
+  void aShortFractionIsWrittenAsJacksonWritesIt() {
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < 300_000; i++) {
+      long most = (long) Math.pow(10, random.nextInt(1, 15));
+      double number = (double) random.nextLong(-most, most) / Math.pow(10, random.nextInt(1, 8));
+      if (number != Math.rint(number)) {
+        assertThat(new String(json.number(number).take(), UTF_8))
+            .isEqualTo(NumberOutput.toString(number, true));
+      }
+    }
   }
 
   @Test

@@ -61,7 +61,9 @@ public final class ProduceConnection implements Closeable {
     head.putInt(0).flip(); // The size of the records.
   }
 
-  /** Packs records into one LZ4 batch, outside the heap so that a socket takes it without a copy. */
+  /**
+   * Packs records into one LZ4 batch, outside the heap so that a socket takes it without a copy.
+   */
   public static ByteBuffer pack(List<byte[]> keys, List<byte[]> values, long timestampMs) {
     return pack(keys, values, timestampMs, "lz4");
   }

@@ -108,7 +108,8 @@ final class EveryGroupLoad implements AutoCloseable {
       counts[i] = SUMS * group + (event.click() ? 2 : 1);
       costs[i] = event.costMicros();
     }
-    return new Batch(ProduceConnection.pack(keys, values, System.currentTimeMillis()), counts, costs);
+    return new Batch(
+        ProduceConnection.pack(keys, values, System.currentTimeMillis()), counts, costs);
   }
 
   /** Creates the topic, and begins to send at the calm rate. */
@@ -146,7 +147,8 @@ final class EveryGroupLoad implements AutoCloseable {
           var partition = new TopicPartition(topic, to.partition());
           connections.put(to.partition(), new ProduceConnection(to.leader(), partition));
         }
-        long stampMs = connections.get(to.partition()).send(pool.get(turn.batch()).bytes().duplicate());
+        long stampMs =
+            connections.get(to.partition()).send(pool.get(turn.batch()).bytes().duplicate());
         copiesIn(stampMs - stampMs % WINDOW_MS).incrementAndGet(turn.batch());
       }
       return null;

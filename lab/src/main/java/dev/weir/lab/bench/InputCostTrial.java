@@ -57,7 +57,9 @@ final class InputCostTrial {
   Cost run(CoreSet forNode, CoreSet forLoad, String javaOptions)
       throws IOException, InterruptedException {
     Files.createDirectories(folder);
-    try (TrialBroker broker = new TrialBroker(folder, forLoad, kafka -> kafka.configure((any, settings) -> configure(settings)))) {
+    try (TrialBroker broker =
+        new TrialBroker(
+            folder, forLoad, kafka -> kafka.configure((any, settings) -> configure(settings)))) {
       String bootstrap = broker.kafka().bootstrap();
       finish(forLoad.pin(firehose("topic", bootstrap)), "topic.log");
       long startMs = ((System.currentTimeMillis() + START * 1000L) / WINDOW_MS + 1) * WINDOW_MS;

@@ -74,8 +74,12 @@ final class ManyGroupsTrial {
                 folder,
                 forLoad,
                 builder ->
-                    builder.firstPort(options.port).heap("2g").set("socket.send.buffer.bytes", -1));
-        var results = new EveryGroupFeed(broker.kafka().settings(), TOPICS.results(), options.groups)) {
+                    builder
+                        .firstPort(options.port)
+                        .heap("2g")
+                        .set("socket.send.buffer.bytes", -1));
+        var results =
+            new EveryGroupFeed(broker.kafka().settings(), TOPICS.results(), options.groups)) {
       kafka = broker.kafka().settings();
       load = events;
       feed = results;
@@ -101,7 +105,8 @@ final class ManyGroupsTrial {
   }
 
   private void startNodes() throws IOException {
-    List<String> job = new ArrayList<>(Files.readAllLines(options.checkout.resolve("examples/pacing.yaml")));
+    List<String> job =
+        new ArrayList<>(Files.readAllLines(options.checkout.resolve("examples/pacing.yaml")));
     job.add("recounts: \"" + options.recounts + '"');
     job.addAll(List.of(options.jobLines));
     Files.write(folder.resolve("job.yaml"), job);
@@ -127,7 +132,8 @@ final class ManyGroupsTrial {
             "--http-port=" + (options.port + 20 + nodes.size()));
     String flags = java + " -Xlog:gc:file=" + folder.resolve(name + "-gc.log") + ":timemillis";
     var environment = Map.of("WEIR_JAVA_OPTS", flags);
-    nodes.put(name, ChildProcess.start(cores.pin(command), environment, folder.resolve(name + ".log")));
+    nodes.put(
+        name, ChildProcess.start(cores.pin(command), environment, folder.resolve(name + ".log")));
   }
 
   private boolean play() throws InterruptedException, ExecutionException {
@@ -183,7 +189,8 @@ final class ManyGroupsTrial {
 
   private Usage usage() {
     Map<String, Double> seconds = new LinkedHashMap<>();
-    nodes.forEach((name, node) -> seconds.put(name, new CpuTime.Meter(node.pid()).read().seconds()));
+    nodes.forEach(
+        (name, node) -> seconds.put(name, new CpuTime.Meter(node.pid()).read().seconds()));
     Map<String, Double> bytes = new TreeMap<>();
     try (Admin admin = kafka.admin()) {
       KafkaFutures.await(admin.describeLogDirs(List.of(0)).allDescriptions())
@@ -192,14 +199,16 @@ final class ManyGroupsTrial {
           .forEach(
               disk ->
                   disk.replicaInfos()
-                      .forEach((p, log) -> bytes.merge(p.topic(), (double) log.size(), Double::sum)));
+                      .forEach(
+                          (p, log) -> bytes.merge(p.topic(), (double) log.size(), Double::sum)));
     }
     return new Usage(seconds, bytes);
   }
 
   /** A window that did not come counts as late. */
   private void summarise(String phase, long fromMs, int windows, Usage before, Usage after) {
-    Collection<Verdict> all = verdicts.subMap(fromMs, false, fromMs + windows * WINDOW_MS, true).values();
+    Collection<Verdict> all =
+        verdicts.subMap(fromMs, false, fromMs + windows * WINDOW_MS, true).values();
     List<Verdict> onTime = all.stream().filter(verdict -> !verdict.late()).toList();
     double worstSpend =
         onTime.size() < windows
@@ -251,7 +260,8 @@ final class ManyGroupsTrial {
         var again = new EveryGroupFeed(kafka, into, options.groups)) {
       int exitCode = replay.awaitExit(Duration.ofMinutes(20));
       long limitMs = System.currentTimeMillis() + PATIENCE_MS;
-      while (!replayed.keySet().containsAll(digests.keySet()) && System.currentTimeMillis() < limitMs) {
+      while (!replayed.keySet().containsAll(digests.keySet())
+          && System.currentTimeMillis() < limitMs) {
         EveryGroupAnswer answer = again.poll();
         if (answer == null) {
           Thread.sleep(100);

@@ -47,7 +47,10 @@ final class ManyGroupsTrialCommand implements Callable<Integer> {
   @Option(names = "--readers", description = "Nodes of one core each.")
   int readers = 2;
 
-  @Option(names = "--set", paramLabel = "LINE", description = "For the job file: 'results: blocks'.")
+  @Option(
+      names = "--set",
+      paramLabel = "LINE",
+      description = "For the job file: 'results: blocks'.")
   String[] jobLines = {};
 
   @Option(names = "--recounts", description = "The job's setting.")

@@ -21,14 +21,18 @@ final class TrialBroker implements AutoCloseable {
     this(folder, cores, builder -> builder);
   }
 
-  TrialBroker(Path folder, CoreSet cores, UnaryOperator<LocalKafka.Builder> change) throws IOException {
+  TrialBroker(Path folder, CoreSet cores, UnaryOperator<LocalKafka.Builder> change)
+      throws IOException {
     log = Files.createDirectories(folder.resolve("kafka"));
     cleanUp = CleanupOnExit.of("sleep 1; rm -rf \"$1\"", log.toString());
     kafka =
-        change.apply(LocalKafka.in(log)
-            .prefix(id -> cores.pin(List.of()))
-            .jvmFlag(CpuTime.KEEP_COMPILERS)
-            .set("log.retention.bytes", -1)).start();
+        change
+            .apply(
+                LocalKafka.in(log)
+                    .prefix(id -> cores.pin(List.of()))
+                    .jvmFlag(CpuTime.KEEP_COMPILERS)
+                    .set("log.retention.bytes", -1))
+            .start();
   }
 
   LocalKafka kafka() {

@@ -1,0 +1,50 @@
+package dev.weir.core.failover;
+
+import dev.weir.core.job.DeadlineSchedule;
+import java.util.List;
+
+/**
+ * Spreads the leaders of a job with many groups over its nodes. Otherwise the first node to start,
+ * or the last to survive, would write every row while the other's cores were idle.
+ *
+ * <p>Of a shard's two replicas, one is preferred. It claims the shard between two closes, and only
+ * once for each partner, so that a node which cannot publish does not keep taking over.
+ */
+final class LeaderShare {
+
+  private final String node;
+  private final int shard;
+  private final DeadlineSchedule schedule;
+  private List<String> claimedAmong = List.of();
+
+  LeaderShare(String node, int shard, DeadlineSchedule schedule) {
+    this.node = node;
+    this.shard = shard;
+    this.schedule = schedule;
+  }
+
+  /**
+   * Whether this standby should claim now. It takes a yes to have been acted on.
+   *
+   * @param owedSinceMs the end of the oldest window that is not published
+   */
+  boolean isTurn(List<String> replicas, long owedSinceMs, long nowMs) {
+    // The first shard's leader has a composer beside it, so it stays. Until the deadline, a leader
+    // may owe a receipt.
+    long sinceCloseMs = nowMs - schedule.windowOf(nowMs);
+    if (shard == 0
+        || nowMs >= owedSinceMs
+        || sinceCloseMs <= schedule.deadlineMs()
+        || sinceCloseMs >= schedule.windowLengthMs() - schedule.settlingInMs()) {
+      return false;
+    }
+    List<String> sorted = replicas.stream().sorted().toList();
+    // Neighbouring shards are often on different pairs of nodes, so every other one would not do.
+    boolean isPreferred = sorted.get(Integer.bitCount(shard) % sorted.size()).equals(node);
+    if (!isPreferred || sorted.equals(claimedAmong)) {
+      return false;
+    }
+    claimedAmong = sorted;
+    return true;
+  }
+}
