@@ -73,12 +73,10 @@ public final class Merger {
    * It waits a millisecond longer for so many strata of a tail. A node closes all its shards at
    * once, and a standby that fenced a leader for being busy would only begin the same work again.
    */
-  private static final int TAIL_STRATA_PER_MS = 25;
+  private static final int TAIL_STRATA_PER_MS = 8;
 
   /** A standby leaves a window with a longer tail to the leader, until it must publish it. */
   private static final int LONGEST_TAIL_ALWAYS_DRAFTED = 5000;
-
-  private static final Runnable NOTHING = () -> {};
 
   /**
    * What one merger is given.
@@ -95,7 +93,7 @@ public final class Merger {
   private final CompiledJob compiled;
   private final Settings settings;
   private final DeadlineSchedule schedule;
-  private final SamplePlanner planner;
+  private final ShardLearner learner;
   private final IncrementalWindowSums running;
   private final long startedMs;
   private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
@@ -113,14 +111,6 @@ public final class Merger {
   private long progressMs;
   private long resumedMs;
   private long ledgerMovedMs;
-  private long learnedWindowMs = -1;
-  private SamplePlan plan;
-  private PastStratumRates pastRates = PastStratumRates.NONE;
-
-  private double rowsKeptShare = 1;
-
-  /** What a standby has yet to learn from a window that it did not draft. */
-  private Runnable lesson = NOTHING;
 
   private boolean hasRehearsed;
   private boolean hasRehearsedSkipping;
@@ -141,9 +131,8 @@ public final class Merger {
     this.ledger = ledger;
     this.partitions = partitions;
     schedule = new DeadlineSchedule(compiled.job());
-    planner = new SamplePlanner(compiled);
     running = new IncrementalWindowSums(compiled, settings.room());
-    plan = SamplePlan.of(new long[0], false, compiled.channels(), List.of());
+    learner = new ShardLearner(compiled, running);
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
     progressMs = startedMs;
@@ -244,7 +233,7 @@ public final class Merger {
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
     } else if (isNew && windowMs <= schedule.windowOf(nowMs)) {
-      catchUpOnLearning();
+      learner.catchUp();
       running.offer(windowMs, pending(windowMs).partials());
     }
   }
@@ -454,7 +443,7 @@ public final class Merger {
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
-      catchUpOnLearning();
+      learner.catchUp();
       List<MergeDecision.Used> used = used(windowMs);
       List<Partial> chosen = window.cover().partials();
       WindowSums sums =
@@ -519,9 +508,9 @@ public final class Merger {
 
   private Draft draft(
       long windowMs, WindowSums sums, List<MergeDecision.Used> used, boolean isWhole) {
-    sums.close(used, pastRates);
+    sums.close(used, learner.pastRates());
     boolean isChecked = schedule.endMs(windowMs) <= transactionsCheckedToMs;
-    PriorWindowEvidence priorEvidence = planner.priorEvidence(sums, ledger.outliers(), isChecked);
+    PriorWindowEvidence priorEvidence = learner.priorEvidence(sums, ledger.outliers(), isChecked);
     List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
     int shard = settings.shard();
     Result result = ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence);
@@ -649,8 +638,8 @@ public final class Merger {
         if (window.draft != null && !committed.has(previousMs)) {
           pending(previousMs).precedes(window.draft.decision().used());
         }
-        if (window.draft != null && windowMs > learnedWindowMs && window.isWorthLearning()) {
-          learn(windowMs, window.draft.sums());
+        if (window.draft != null && learner.wants(windowMs) && window.isWorthLearning()) {
+          learner.learn(windowMs, window.draft.sums());
         }
         if (window.draft != null) {
           running.release(window.draft.sums());
@@ -670,32 +659,13 @@ public final class Merger {
     PendingWindow window = pending(windowMs);
     if (window.draft == null
         && !standbyShouldDraft()
-        && windowMs > learnedWindowMs
+        && learner.wants(windowMs)
         && window.isFinished(partitions)
         && running.hasAdded(windowMs, window.cover().partials())) {
       List<MergeDecision.Used> used = used(windowMs);
       WindowSums sums = running.take(windowMs, window.cover().partials());
-      lesson =
-          () -> {
-            sums.close(used, pastRates);
-            learn(windowMs, sums);
-            running.release(sums);
-          };
+      learner.postpone(windowMs, sums, used);
     }
-  }
-
-  private void catchUpOnLearning() {
-    Runnable due = lesson;
-    lesson = NOTHING;
-    due.run();
-  }
-
-  private void learn(long windowMs, WindowSums sums) {
-    learnedWindowMs = windowMs;
-    plan = planner.learn(sums);
-    pastRates = PastStratumRates.of(compiled, sums);
-    sums.strata().forEach(StratumSums::settle);
-    rowsKeptShare = sums.rowsKeptShare();
   }
 
   public PublicationLedger ledger() {
@@ -709,11 +679,11 @@ public final class Merger {
 
   /** What readers should be told now. */
   public SamplePlan plan() {
-    return plan.settledBefore(ledger.settledBeforeMs());
+    return learner.plan().settledBefore(ledger.settledBeforeMs());
   }
 
   public double rowsKeptShare() {
-    return rowsKeptShare;
+    return learner.rowsKeptShare();
   }
 
   public long bytesHeld() {

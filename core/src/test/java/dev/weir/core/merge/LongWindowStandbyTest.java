@@ -58,7 +58,7 @@ class LongWindowStandbyTest {
     read(0, 1);
 
     assertThat(standby.standbyShouldPublish(window(0), window(1) + 3000)).isFalse();
-    assertThat(standby.standbyShouldPublish(window(0), window(1) + 8000)).isTrue();
+    assertThat(standby.standbyShouldPublish(window(0), window(1) + 20_000)).isTrue();
   }
 
   @Test

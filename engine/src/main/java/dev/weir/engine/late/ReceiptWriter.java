@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.arrow.ArrowTable;
 import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.transaction.FencedWriter;
@@ -57,6 +58,8 @@ public final class ReceiptWriter implements AutoCloseable {
   private final NavigableMap<Long, Long> dueMsByOffset = new TreeMap<>();
   private Future<RecordMetadata> firstSent;
   private ResultSender results;
+  private long stopsAtMs;
+  private OptionalLong stoppedMs = OptionalLong.empty();
   private ReadableEndProbe probe;
 
   public ReceiptWriter(
@@ -69,9 +72,24 @@ public final class ReceiptWriter implements AutoCloseable {
 
   public void begin(ResultLayout layout) {
     writer.begin();
+    stopsAtMs = Transactions.NO_DEADLINE;
+    stoppedMs = OptionalLong.empty();
     results = new ResultSender(writer.batchesTo(partition, layout.codec()), layout);
     sent.clear();
     firstSent = null;
+  }
+
+  /**
+   * Tells it that this transaction will be aborted if it is not written by a time. It sends no more
+   * blocks after that, since a long result would otherwise be written twice in full.
+   */
+  public void stopAt(long timeMs) {
+    stopsAtMs = timeMs;
+  }
+
+  /** When it first left a block out, if it has. The transaction can then only be aborted. */
+  public OptionalLong stoppedMs() {
+    return stoppedMs;
   }
 
   /**
@@ -84,6 +102,9 @@ public final class ReceiptWriter implements AutoCloseable {
     if (!record.topic().equals(partition.topic())) {
       return writer.send(record);
     }
+    if (firstSent != null && ArrowTable.isStream(record.value()) && hasStopped()) {
+      return firstSent;
+    }
     boolean isDue = dueMs != Transactions.NO_DEADLINE;
     var future = results.send(isDue ? RecordKind.WINDOW.mark(record, dueMs) : record);
     if (firstSent == null) {
@@ -93,6 +114,14 @@ public final class ReceiptWriter implements AutoCloseable {
       sent.add(new Sent(future, dueMs));
     }
     return future;
+  }
+
+  private boolean hasStopped() {
+    long nowMs = clock.getAsLong();
+    if (stoppedMs.isEmpty() && nowMs > stopsAtMs) {
+      stoppedMs = OptionalLong.of(nowMs);
+    }
+    return stoppedMs.isPresent();
   }
 
   /** Waits until all that it was given has been acknowledged. */
@@ -123,6 +152,9 @@ public final class ReceiptWriter implements AutoCloseable {
 
   /** The receipts are owed even if this throws, since the commit may still take effect. */
   public void commit() {
+    if (stoppedMs.isPresent()) {
+      throw new IllegalStateException("A result that lacks some of its rows cannot be committed");
+    }
     long dueMs = firstDueMs();
     sent.forEach(each -> dueMsByOffset.put(KafkaFutures.await(each.record).offset(), each.dueMs));
     sent.clear();

@@ -5,6 +5,7 @@ import dev.weir.core.control.SamplePlan;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -355,10 +356,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             context.manifest(),
             shard);
     receipts.begin(ResultLayout.of(context.compiled().job(), context.manifest().format()));
+    receipts.stopAt(
+        duesMs(decision).min().orElse(Transactions.NO_DEADLINE) - DeadlineSchedule.LATE_MARGIN_MS);
     Node asked = askForPartitionCount(null);
     var last = transaction.send(rendered.records(), pane, recorded, ledger);
     receipts.flush();
-    long stampMs = KafkaFutures.await(last).timestamp();
+    // Going by this time too, the replica aborts a result that was cut short, whatever the clock
+    // does.
+    long stampMs = Math.max(KafkaFutures.await(last).timestamp(), receipts.stoppedMs().orElse(0));
     if (askForPartitionCount(asked) != null) {
       requireEveryPartition(recorded);
     }
