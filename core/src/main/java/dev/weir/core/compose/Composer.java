@@ -192,7 +192,7 @@ public final class Composer {
   }
 
   /** Does in advance as much of each query's next close as it can, so that the close is quicker. */
-  void prepare() {
+  public void prepare() {
     queries.values().forEach(QueryComposer::prepare);
   }
 

@@ -34,6 +34,7 @@ import picocli.CommandLine.Spec;
 final class ManyGroupsCostCommand implements Runnable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long FIRST_WINDOW_MS = 1_800_000_000_000L;
+  private static final long LAG_MS = 1000;
   private static final int READERS = 2;
   private static final int PARTITIONS = 400;
   private static final int PARTIALS_IN_A_WINDOW = 3;
@@ -63,10 +64,14 @@ final class ManyGroupsCostCommand implements Runnable {
   @Option(names = "--keep", description = "The share of offsets that is read.")
   double keep = 1;
 
+  @Option(names = "--compose", description = "Also compose such windows: ${COMPLETION-CANDIDATES}.")
+  ComposerCost.Windows compose;
+
   private final long[] positions = new long[PARTITIONS];
   private final List<BatchScanner> scanners = new ArrayList<>();
   private final List<Merger> mergers = new ArrayList<>();
   private CompiledJob compiled;
+  private ComposerCost composer;
   private ZipfBatches input;
   private LatestSamplePlans plans;
   private long partialId;
@@ -80,7 +85,8 @@ final class ManyGroupsCostCommand implements Runnable {
 
   @Override
   public void run() {
-    compiled = new CompiledJob(SimulatedJobs.pacing(95));
+    compiled = new CompiledJob(compose == null ? SimulatedJobs.pacing(95) : compose.job());
+    composer = new ComposerCost(compiled, shards, FIRST_WINDOW_MS);
     input = new ZipfBatches(groups, events, BATCH_EVENTS);
     plans = new LatestSamplePlans(compiled, shards);
     int room = (int) (((long) roomMb << 20) / WindowRoom.BYTES_PER_UNIT);
@@ -111,6 +117,9 @@ final class ManyGroupsCostCommand implements Runnable {
     int batches = events / BATCH_EVENTS / READERS / PARTIALS_IN_A_WINDOW + 1;
     for (int n = 1; n <= batches; n++) {
       int partition = (n * READERS + reader) % PARTITIONS;
+      if (compose != null) {
+        input.stampFrom(windowMs - LAG_MS, compiled.job().windowLengthMs());
+      }
       EventBatch batch = input.next(positions[partition]);
       positions[partition] = batch.nextOffset();
       scanNs += time(() -> scan(scanner, partition, batch));
@@ -162,6 +171,9 @@ final class ManyGroupsCostCommand implements Runnable {
       closeNs += time(() -> merger.draft(windowMs));
       closeNs += time(() -> ledgers.add(merger.ledgerWith(windowMs)));
       rows += merger.draft(windowMs).result().answers().get(0).rows().size();
+    }
+    if (compose != null) {
+      print("%s", composer.add(mergers.stream().map(m -> m.draft(windowMs).result()).toList()));
     }
     long withAll = weighs ? heapBytes() : 0;
     long planNs = 0;

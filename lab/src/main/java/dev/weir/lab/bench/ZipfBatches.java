@@ -26,6 +26,8 @@ final class ZipfBatches implements EventBatch {
   /** Where each key and each value begins, and then where the last value ends. */
   private final int[] starts;
 
+  private long fromMs;
+  private long spanMs;
   private long made;
   private long baseOffset;
 
@@ -34,6 +36,12 @@ final class ZipfBatches implements EventBatch {
     this.eventsInWindow = eventsInWindow;
     buffer = new byte[eventsInBatch * MOST_EVENT_BYTES + Decoder.PADDING];
     starts = new int[2 * eventsInBatch + 1];
+  }
+
+  /** Gives later events a time of their own, in a span. */
+  void stampFrom(long timeMs, long lengthMs) {
+    fromMs = timeMs;
+    spanMs = lengthMs;
   }
 
   EventBatch next(long offset) {
@@ -50,8 +58,9 @@ final class ZipfBatches implements EventBatch {
       String type = isClick ? "click" : "impression";
       int cost = isClick ? 0 : (int) Math.min(1e6, 1500 * Math.exp(random.nextGaussian()));
       put(2 * i, campaign + "|" + region + "|" + type);
+      String time = spanMs == 0 ? "" : ",\"ts\":" + (fromMs + random.nextLong(spanMs));
       String names = "{\"campaign_id\":\"" + campaign + "\",\"region\":\"" + region;
-      put(2 * i + 1, names + "\",\"type\":\"" + type + "\",\"cost_micros\":" + cost + "}");
+      put(2 * i + 1, names + "\",\"type\":\"" + type + "\",\"cost_micros\":" + cost + time + "}");
     }
     return this;
   }
