@@ -41,6 +41,11 @@ public final class SumTotals implements TotalColumn {
     return Arrays.copyOfRange(rows, first * WIDTH, (first + count) * WIDTH);
   }
 
+  /** Adds one place to a measure of a {@link BoundAccumulator}. */
+  public void addTo(double[] sums, int measure, int place) {
+    BoundAccumulator.addMeasure(sums, measure, rows, place);
+  }
+
   @Override
   public void allowForUnseen(int group, double most) {
     BoundAccumulator.addCeiling(rows, group, most);

@@ -7,6 +7,7 @@ import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.merge.Result.Reason;
 import dev.weir.core.merge.ResultRows;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Set;
@@ -19,7 +20,9 @@ final class ComposedRows {
   private final boolean isCrowded;
   private final ResultRows rows;
   private final BitSet uncertain = new BitSet();
-  private int exactCode = -1;
+
+  /** The codes of the four flags that its rows can have, once each has been used. */
+  private final int[] codes = {-1, -1, -1, -1};
 
   /** {@code hasDropped} says whether the composer had too many groups. Mergers may have, too. */
   ComposedRows(
@@ -30,30 +33,43 @@ final class ComposedRows {
     rows = new ResultRows(composition.columns().size(), mostRows);
   }
 
-  void addExact(GroupNames names, int name, double[] values) {
-    exactCode = exactCode < 0 ? codeOf(true, true) : exactCode;
-    int row = rows.append(names.buffer(), names.start(name), names.length(name), exactCode);
-    for (int column = 0; column < values.length; column++) {
-      rows.setExact(row, column, values[column]);
-    }
+  /** A row's columns, and what they say of it. Any thread may make one. */
+  record Finished(Bound[] bounds, boolean uncertain, boolean isExact, boolean onTarget) {}
+
+  Finished finish(HavingAndTopNSelector.Selected selected) {
+    Bound[] bounds = new Bound[rows.measures()];
+    Arrays.setAll(bounds, i -> selected.value(composition.columns().get(i)).toBound());
+    return finish(bounds, selected.uncertain());
   }
 
-  void add(HavingAndTopNSelector.Selected selected) {
-    Bound[] bounds = new Bound[rows.measures()];
+  Finished finish(Bound[] bounds, boolean isUncertain) {
     boolean onTarget = true;
-    boolean isExact = !selected.uncertain();
+    boolean isExact = !isUncertain;
     for (int i = 0; i < bounds.length; i++) {
       ComposedQuery.Column column = composition.columns().get(i);
-      bounds[i] = selected.value(column).toBound();
       isExact &= bounds[i].isExact();
       onTarget &=
           column.value() instanceof PostAggregateExpression.Rank || isOnTarget(bounds[i], column);
     }
+    return new Finished(bounds, isUncertain, isExact, onTarget);
+  }
+
+  void add(HavingAndTopNSelector.Selected selected) {
     byte[] name = GroupNames.spell(selected.row().group());
-    int row = rows.append(name, 0, name.length, codeOf(isExact, onTarget));
-    uncertain.set(row, selected.uncertain());
-    for (int i = 0; i < bounds.length; i++) {
-      rows.setBound(row, i, bounds[i]);
+    add(name, 0, name.length, finish(selected));
+  }
+
+  void add(byte[] name, int start, int length, Finished finished) {
+    int kind = (finished.isExact() ? 2 : 0) + (finished.onTarget() ? 1 : 0);
+    if (codes[kind] < 0) {
+      codes[kind] = codeOf(finished.isExact(), finished.onTarget());
+    }
+    int row = rows.append(name, start, length, codes[kind]);
+    if (finished.uncertain()) {
+      uncertain.set(row);
+    }
+    for (int i = 0; i < finished.bounds().length; i++) {
+      rows.setBound(row, i, finished.bounds()[i]);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
@@ -16,9 +17,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** Turns the groups' totals for a window into one query's rows, bounds and flags. */
 final class ComposedWindowBuilder {
+
+  /** So many rows are objects at a time. */
+  private static final int ROWS_AT_ONCE = 16 * GroupBatch.BLOCK_GROUPS;
 
   private final PaneColumns columns;
   private final ComposedQuery composition;
@@ -55,11 +60,11 @@ final class ComposedWindowBuilder {
     var rows =
         new ComposedRows(
             composition, candidates.size(), drawnOn, columns.keepsLargest && totals.hasDropped());
-    if (selector.selects() || drawnOn.missing > 0) {
+    if (composition.top().isPresent()) {
       selector.select(
           candidates, Optional.of(ofUnseen).filter(row -> unseen.get(0).high() > 0), rows::add);
     } else {
-      addAll(totals.groups(), candidates, rows);
+      addAll(totals.groups(), candidates, drawnOn.missing, rows);
     }
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new LinkedHashMap<>();
@@ -149,16 +154,28 @@ final class ComposedWindowBuilder {
     };
   }
 
-  /** For a window that has a row for every group, and misses no input. */
+  /** For a window with no top-N, where each row depends only on its own group. */
   private void addAll(
-      PaneTotals groups, List<HavingAndTopNSelector.Candidate> candidates, ComposedRows rows) {
-    double[] values = new double[composition.columns().size()];
-    for (int number = 0; number < groups.size(); number++) {
-      if (measures.findExactColumns(groups.get(number), values)) {
-        rows.addExact(groups.names(), number, values);
-      } else {
-        PostAggregateEvaluator row = candidates.get(number).row();
-        rows.add(new HavingAndTopNSelector.Selected(row, ExactOrIntervalNumber.NULL, false));
+      PaneTotals groups,
+      List<HavingAndTopNSelector.Candidate> candidates,
+      double eventsMissing,
+      ComposedRows rows) {
+    boolean isSimple = measures.hasOnlyMeasures() && !selector.selects();
+    IntFunction<ComposedRows.Finished> rowOrNull =
+        isSimple
+            ? n -> rows.finish(measures.columnsOf(groups.get(n), eventsMissing), false)
+            : n -> selector.passing(candidates.get(n)).map(rows::finish).orElse(null);
+    GroupNames names = groups.names();
+    rows.rows().names().reserve(names.size(), isSimple ? names.start(names.size()) : 0);
+    for (int from = 0; from < groups.size(); from += ROWS_AT_ONCE) {
+      int first = from;
+      var finished = new ComposedRows.Finished[Math.min(ROWS_AT_ONCE, groups.size() - first)];
+      GroupBatch.forEachNumber(
+          finished.length, columns.lanes, i -> finished[i] = rowOrNull.apply(first + i));
+      for (int i = 0; i < finished.length; i++) {
+        if (finished[i] != null) {
+          rows.add(names.buffer(), names.start(first + i), names.length(first + i), finished[i]);
+        }
       }
     }
   }

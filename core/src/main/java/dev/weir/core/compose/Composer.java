@@ -51,6 +51,7 @@ public final class Composer {
   private final JobVersions versions;
   private final int shards;
   private final long mostBytes;
+  private final Lanes lanes;
 
   private Version version;
   private Map<String, QueryComposer> queries;
@@ -68,6 +69,11 @@ public final class Composer {
 
   /** With so much room for its slices. */
   public Composer(JobVersions versions, int shards, long mostBytes) {
+    this(versions, shards, mostBytes, Lanes.ONE);
+  }
+
+  public Composer(JobVersions versions, int shards, long mostBytes, Lanes lanes) {
+    this.lanes = lanes;
     this.versions = versions;
     this.shards = shards;
     this.mostBytes = mostBytes;
@@ -95,7 +101,7 @@ public final class Composer {
             .filter(o -> o.query().composition().isPresent())
             .toList();
     for (CompiledJob.Output output : composed) {
-      PaneColumns columns = new PaneColumns(next.compiled(), output);
+      PaneColumns columns = new PaneColumns(next.compiled(), output, lanes);
       long bytes = columns.keepsLargest ? mostBytes : Math.min(mostBytes, LEAST_ROOM_BYTES);
       queries.put(
           output.query().name(),
@@ -227,7 +233,7 @@ public final class Composer {
     }
     WireWriter state = new WireWriter();
     write(state);
-    return new Composer(versions, shards, bytes).read(new WireReader(state.toBytes()));
+    return new Composer(versions, shards, bytes, lanes).read(new WireReader(state.toBytes()));
   }
 
   void write(WireWriter out) {

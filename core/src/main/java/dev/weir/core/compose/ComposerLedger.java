@@ -132,11 +132,13 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   }
 
   private static String fingerprintOf(ComposedWindow window) {
-    long estimates =
-        window.answer().rows().stream()
-            .flatMap(row -> row.measures().stream())
-            .mapToLong(bound -> Double.doubleToLongBits(bound.estimate()))
-            .sum();
+    long estimates = 0;
+    ResultRows rows = PaneRowsCodec.columnsOf(window.answer().rows());
+    for (int row = 0; row < rows.size(); row++) {
+      for (int measure = 0; measure < rows.measures(); measure++) {
+        estimates += Double.doubleToLongBits(rows.estimate(row, measure));
+      }
+    }
     Result result = window.result();
     return nameOf(window)
         + List.of(

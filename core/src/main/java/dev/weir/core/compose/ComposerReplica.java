@@ -65,9 +65,10 @@ public final class ComposerReplica {
    *     whose result was not
    * @param bufferBytes the memory for panes that arrive before their turn
    * @param roomBytes the memory for slices
+   * @param lanes for composing results. Recounts have no deadline, and keep to one thread.
    */
   public record Setup(
-      JobVersions versions, int shards, boolean ofRecounts, long bufferBytes, long roomBytes) {
+      JobVersions versions, int shards, boolean ofRecounts, long bufferBytes, long roomBytes, Lanes lanes) {
 
     public int feeds() {
       return ofRecounts ? 2 * shards : shards;
@@ -228,12 +229,12 @@ public final class ComposerReplica {
   private Composer newComposer() {
     return setup.ofRecounts()
         ? Composer.ofRecounts(setup.versions(), setup.shards(), setup.roomBytes())
-        : new Composer(setup.versions(), setup.shards(), setup.roomBytes());
+        : new Composer(setup.versions(), setup.shards(), setup.roomBytes(), setup.lanes());
   }
 
   private void begin(Composer restored, List<Long> offsets) {
     composer = restored;
-    assembler = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes());
+    assembler = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes(), setup.lanes());
   }
 
   private boolean canBeSaved() {

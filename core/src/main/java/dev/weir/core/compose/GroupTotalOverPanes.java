@@ -7,7 +7,6 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.estimate.PowerOfTen;
-import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -96,7 +95,7 @@ final class GroupTotalOverPanes {
     ResultRows rows = answer.rows();
     for (int measure = 0; measure < rows.measures(); measure++) {
       if (!PaneRowsCodec.isPoint(rows, number, measure)) {
-        addInexact(answer, rows.get(number));
+        addInexact(answer, number);
         return;
       }
     }
@@ -114,27 +113,27 @@ final class GroupTotalOverPanes {
     }
   }
 
-  private void addInexact(ShardPaneAnswer answer, Result.Row ofPane) {
-    List<Bound> bounds = ofPane.measures();
+  private void addInexact(ShardPaneAnswer answer, int number) {
+    ResultRows rows = answer.rows();
     for (int i = 0; i < table.others.length; i++) {
-      table.others[i].add(row, bounds.get(columns.others[i]), Kind.WORST_CASE, Double.NaN);
+      table.others[i].add(row, rows.bound(number, columns.others[i]), Kind.WORST_CASE, Double.NaN);
     }
+    int spreads = answer.spreadsOf(number);
     for (int measure : columns.sums) {
+      Bound sum = rows.bound(number, measure);
       table.sums.add(
-          first + measure,
-          bounds.get(measure),
-          answer.kindOf(ofPane, measure),
-          answer.armOfVariance(ofPane, measure));
+          first + measure, sum, answer.kindOf(number, sum), answer.armOfVariance(sum, spreads, measure));
     }
     for (int i = 0; i < columns.ratios.size(); i++) {
       PaneColumns.Ratio ratio = columns.ratios.get(i);
+      Bound ofPane = rows.bound(number, ratio.measure());
       addRatio(
           i,
-          bounds.get(ratio.measure()),
-          orZero(bounds, ratio.top()),
-          orZero(bounds, ratio.bottom()),
-          answer.kindOf(ofPane, ratio.measure()),
-          answer.armOfVariance(bounds.get(ratio.measure())));
+          ofPane,
+          orZero(rows.bound(number, ratio.top())),
+          orZero(rows.bound(number, ratio.bottom())),
+          answer.kindOf(number, ofPane),
+          answer.armOfVariance(ofPane));
     }
   }
 
@@ -147,8 +146,8 @@ final class GroupTotalOverPanes {
     return PaneTotals.MOMENTS * (row * columns.ratios.size() + ratio);
   }
 
-  private static Bound orZero(List<Bound> row, int measure) {
-    return Double.isNaN(row.get(measure).low()) ? Bound.exact(0) : row.get(measure);
+  private static Bound orZero(Bound sum) {
+    return Double.isNaN(sum.low()) ? Bound.exact(0) : sum;
   }
 
   /**
@@ -294,7 +293,7 @@ final class GroupTotalOverPanes {
 
   /** The window states one count of missing events, though a group's own shard may miss fewer. */
   private static Bound withRoomFor(double most, Bound sum) {
-    Bound some = Double.isNaN(sum.low()) ? Bound.exact(0) : sum;
+    Bound some = orZero(sum);
     return some.high() - some.low() < most
         ? new Bound(some.estimate(), some.low(), some.low() + most, some.standardError())
         : sum;

@@ -92,7 +92,7 @@ final class HavingAndTopNSelector {
   }
 
   /** Empty if it surely fails {@code HAVING}. */
-  private Optional<Selected> passing(Candidate candidate) {
+  Optional<Selected> passing(Candidate candidate) {
     PostAggregateEvaluator.Verdict verdict =
         hasHaving
             ? candidate.row().test(composition.having(), ExactOrIntervalNumber.NULL)

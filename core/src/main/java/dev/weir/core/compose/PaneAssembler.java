@@ -22,6 +22,7 @@ final class PaneAssembler {
   private static final long RECOUNT_PATIENCE_MS = 7 * 24 * 3_600_000L;
 
   private final int shards;
+  private final Lanes lanes;
   private final List<PaneReorderBuffer> feeds = new ArrayList<>();
 
   /** The shards of the version in hand. A later one may have more. */
@@ -32,7 +33,8 @@ final class PaneAssembler {
   private boolean isGone;
 
   /** The feeds are read from these offsets on. */
-  PaneAssembler(int shards, List<Long> offsets, long mostBytes) {
+  PaneAssembler(int shards, List<Long> offsets, long mostBytes, Lanes lanes) {
+    this.lanes = lanes;
     this.shards = shards;
     active = shards;
 
@@ -55,7 +57,9 @@ final class PaneAssembler {
       return Optional.empty();
     }
     if (feeds.size() == shards || compiled.job().recounts() == Job.Recounts.OFF) {
-      return Optional.of(IntStream.range(0, active).mapToObj(this::paneIn).toList());
+      PaneResult[] parsed = new PaneResult[active];
+      lanes.run(active, shard -> parsed[shard] = paneIn(shard));
+      return Optional.of(List.of(parsed));
     }
     if (originals.stream().anyMatch(PaneReorderBuffer::hasLostWanted)) {
       isGone = !hasExpired;

@@ -51,7 +51,15 @@ final class PaneColumns {
 
   final List<Ratio> ratios = new ArrayList<>();
 
+  /** Those that may work on its tables' rows at once. */
+  final Lanes lanes;
+
   PaneColumns(CompiledJob compiled, CompiledJob.Output output) {
+    this(compiled, output, Lanes.ONE);
+  }
+
+  PaneColumns(CompiledJob compiled, CompiledJob.Output output, Lanes lanes) {
+    this.lanes = lanes;
     this.compiled = compiled;
     job = compiled.job();
     query = output.query();

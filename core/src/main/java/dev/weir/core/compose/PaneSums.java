@@ -1,44 +1,62 @@
 package dev.weir.core.compose;
 
+import static dev.weir.core.compose.InexactSums.ALLOWANCE;
+import static dev.weir.core.compose.InexactSums.HIGH;
+import static dev.weir.core.compose.InexactSums.LOW;
+import static dev.weir.core.compose.InexactSums.OF_VARIANCE;
+
 import dev.weir.core.aggregate.FlatArrays;
-import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
- * Numbered sums over panes. While all its terms are exact a sum is <i>plain</i>, and is one number.
- * Its first inexact term makes it <i>wide</i>: a whole {@link BoundAccumulator} and an {@linkplain
- * AbsentGroupAllowance allowance}, which take nine times as much. Both give the same bound.
+ * Numbered sums over panes, each in the smallest of three forms, which all give the same bound.
+ *
+ * <ul>
+ *   <li>While all its terms are exact a sum is <i>plain</i>, and is one number: 12 bytes.
+ *   <li>With one term at most, and an {@linkplain AbsentGroupAllowance allowance}, it is
+ *       <i>single</i>: 44 bytes. So are all estimates in a slice that is one pane long.
+ *   <li>Otherwise it is <i>wide</i>, a whole {@link BoundAccumulator} and an allowance: 116 bytes.
+ * </ul>
+ *
+ * <p>Sums on different pages share no state, so different threads may change them at once.
  */
 final class PaneSums {
 
-  private static final int WIDTH = BoundAccumulator.zero(1).length;
-
+  static final int PAGE_SUMS = 1024;
   static final int PLAIN_BYTES = Double.BYTES + Integer.BYTES;
 
-  /** What a wide sum takes beside that. */
-  static final int WIDE_BYTES = Double.BYTES * (WIDTH + 1);
-
-  // The states of a sum. Two plain ones add up to the greater state.
+  // The forms of a sum. Two plain ones add up to the greater.
   private static final int EMPTY = 0;
   private static final int NULL = 1;
   private static final int NUMBER = 2;
+  private static final int WIDE = 3;
+  private static final int SINGLE_WITHOUT_TERM = 4;
 
-  /** This state, and each one after it, stands for a place in {@link #wide}. */
-  private static final int FIRST_WIDE = 3;
+  /** Add the place of its term's kind in {@link #KINDS}. */
+  private static final int SINGLE = 5;
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final int FORM_BITS = 4;
+  private static final int FORMS = 1 << FORM_BITS;
 
   private final boolean mayBePlain;
-  private double[] values = {};
-  private int[] states = {};
-  private final SumTotals wide = new SumTotals();
-  private double[] allowances = {};
-  private int wideSums;
 
-  /** Before format 4 a snapshot has every sum's counts of terms, so there none stays plain. */
+  /** A plain sum, or the estimate of a single one's term. */
+  private double[] values = {};
+
+  /** Each sum's form and, above that, its place in its page. */
+  private int[] states = {};
+
+  /** Null for a page whose sums are all plain. */
+  private InexactSums[] pages = {};
+
+  /** Before format 4 a snapshot has every sum's counts of terms, so there all are wide. */
   PaneSums(boolean mayBePlain) {
     this.mayBePlain = mayBePlain;
   }
@@ -46,10 +64,28 @@ final class PaneSums {
   void reserve(int sums) {
     values = FlatArrays.reserve(values, sums);
     states = FlatArrays.reserve(states, sums);
+    if (pages.length * PAGE_SUMS < states.length) {
+      pages = Arrays.copyOf(pages, (states.length - 1) / PAGE_SUMS + 1);
+    }
+  }
+
+  private int form(int sum) {
+    return states[sum] & (FORMS - 1);
+  }
+
+  private int place(int sum) {
+    return states[sum] >> FORM_BITS;
+  }
+
+  private InexactSums page(int sum) {
+    if (pages[sum / PAGE_SUMS] == null) {
+      pages[sum / PAGE_SUMS] = new InexactSums();
+    }
+    return pages[sum / PAGE_SUMS];
   }
 
   boolean isPlain(int sum) {
-    return states[sum] < FIRST_WIDE;
+    return states[sum] < WIDE;
   }
 
   /** A plain sum's value, or NaN if it is null. */
@@ -61,28 +97,80 @@ final class PaneSums {
     return isPlain(sum) ? values[sum] : BoundAccumulator.estimate(copyOf(sum, 1), 0);
   }
 
-  int wideSums() {
-    return wideSums;
+  /** What all sums take beyond {@link #PLAIN_BYTES} each. */
+  long inexactBytes() {
+    return Arrays.stream(pages).filter(Objects::nonNull).mapToLong(InexactSums::bytes).sum();
+  }
+
+  int inexactBytes(int sum) {
+    return isPlain(sum) ? 0 : form(sum) == WIDE ? InexactSums.WIDE_BYTES : InexactSums.SINGLE_BYTES;
+  }
+
+  /** For a sum that is not wide, whether it has a term. */
+  private boolean hasTerm(int sum) {
+    return form(sum) != EMPTY && form(sum) != SINGLE_WITHOUT_TERM;
+  }
+
+  private Bound term(int sum) {
+    boolean isPlain = isPlain(sum);
+    double estimate = value(sum);
+    return new Bound(
+        estimate, isPlain ? estimate : figure(sum, LOW), isPlain ? estimate : figure(sum, HIGH));
+  }
+
+  private Kind kind(int sum) {
+    return isPlain(sum) ? Kind.EXACT : KINDS[form(sum) - SINGLE];
+  }
+
+  private double ofVariance(int sum) {
+    return isPlain(sum) ? Double.NaN : figure(sum, OF_VARIANCE);
+  }
+
+  private double figure(int single, int which) {
+    return pages[single / PAGE_SUMS].singles[place(single) + which];
   }
 
   /** Makes a sum wide, and gives its place. */
   private int widened(int sum) {
-    if (isPlain(sum)) {
-      int place = wideSums++;
-      wide.reserve(wideSums);
-      allowances = FlatArrays.reserve(allowances, wideSums);
-      if (states[sum] != EMPTY) {
-        wide.add(place, Bound.exact(value(sum)), Kind.EXACT, Double.NaN);
+    if (form(sum) != WIDE) {
+      InexactSums page = page(sum);
+      int place = page.newWide();
+      if (hasTerm(sum)) {
+        page.wide.add(place, term(sum), kind(sum), ofVariance(sum));
       }
-      states[sum] = FIRST_WIDE + place;
+      page.wideAllowances[place] = allowance(sum);
+      if (!isPlain(sum)) {
+        page.freeSingle(place(sum));
+      }
+      states[sum] = place << FORM_BITS | WIDE;
     }
-    return states[sum] - FIRST_WIDE;
+    return place(sum);
+  }
+
+  /** Makes a plain sum single. */
+  private void makeSingle(int sum) {
+    boolean hadTerm = hasTerm(sum);
+    double value = value(sum);
+    states[sum] = page(sum).newSingle() << FORM_BITS | SINGLE_WITHOUT_TERM;
+    if (hadTerm) {
+      setTerm(sum, Bound.exact(value), Kind.EXACT, Double.NaN);
+    }
+  }
+
+  private void setTerm(int single, Bound term, Kind error, double ofVariance) {
+    double[] figures = page(single).singles;
+    int place = place(single);
+    values[single] = term.estimate();
+    figures[place + LOW] = term.low();
+    figures[place + HIGH] = term.high();
+    figures[place + OF_VARIANCE] = ofVariance;
+    states[single] = place << FORM_BITS | (SINGLE + (term.isExact() ? Kind.EXACT : error).ordinal());
   }
 
   /** Adds an exact term, which is NaN for a null. */
   void addExact(int sum, double term) {
     if (!mayBePlain || !isPlain(sum)) {
-      wide.add(widened(sum), Bound.exact(term), Kind.EXACT, Double.NaN);
+      addTerm(sum, Bound.exact(term), Kind.EXACT, Double.NaN);
     } else if (Double.isNaN(term)) {
       states[sum] = Math.max(states[sum], NULL);
     } else {
@@ -95,36 +183,62 @@ final class PaneSums {
     if (term.isExact() && Double.compare(term.estimate(), term.low()) == 0) {
       addExact(sum, term.estimate());
     } else {
-      wide.add(widened(sum), term, error, ofVariance);
+      addTerm(sum, term, error, ofVariance);
+    }
+  }
+
+  private void addTerm(int sum, Bound term, Kind error, double ofVariance) {
+    if (mayBePlain && form(sum) == EMPTY) {
+      makeSingle(sum);
+    }
+    if (form(sum) == SINGLE_WITHOUT_TERM) {
+      setTerm(sum, term, error, ofVariance);
+    } else {
+      page(sum).wide.add(widened(sum), term, error, ofVariance);
     }
   }
 
   /** Allows for a worst case. Those add up. */
   void allowForUnseen(int sum, double most) {
     if (most != 0) {
-      wide.allowForUnseen(widened(sum), most);
+      page(sum).wide.allowForUnseen(widened(sum), most);
     }
   }
 
   /** Allows for what sampling may have missed. Only the largest such amount counts. */
   void allowByChance(int sum, double most) {
-    if (most != 0) {
+    if (most == 0) {
+      return;
+    }
+    if (mayBePlain && isPlain(sum)) {
+      makeSingle(sum);
+    }
+    double largest = Math.max(allowance(sum), most);
+    if (form(sum) > WIDE) {
+      page(sum).singles[place(sum) + ALLOWANCE] = largest;
+    } else {
       int place = widened(sum);
-      allowances[place] = Math.max(allowances[place], most);
+      page(sum).wideAllowances[place] = largest;
     }
   }
 
   double allowance(int sum) {
-    return isPlain(sum) ? 0 : allowances[states[sum] - FIRST_WIDE];
+    if (isPlain(sum)) {
+      return 0;
+    }
+    return form(sum) == WIDE ? page(sum).wideAllowances[place(sum)] : figure(sum, ALLOWANCE);
   }
 
   void merge(int sum, PaneSums other, int itsSum) {
-    if (!other.isPlain(itsSum)) {
-      wide.merge(widened(sum), other.wide, other.states[itsSum] - FIRST_WIDE);
-      allowByChance(sum, other.allowance(itsSum));
-    } else if (other.states[itsSum] != EMPTY) {
+    int form = other.form(itsSum);
+    if (form == WIDE) {
+      page(sum).wide.merge(widened(sum), other.page(itsSum).wide, other.place(itsSum));
+    } else if (form >= SINGLE) {
+      addTerm(sum, other.term(itsSum), other.kind(itsSum), other.ofVariance(itsSum));
+    } else if (other.hasTerm(itsSum)) {
       addExact(sum, other.value(itsSum));
     }
+    allowByChance(sum, other.allowance(itsSum));
   }
 
   /** Consecutive sums, without their allowances, as the measures of a {@link BoundAccumulator}. */
@@ -132,10 +246,10 @@ final class PaneSums {
     double[] all = BoundAccumulator.zero(count);
     for (int i = 0; i < count; i++) {
       int sum = first + i;
-      if (!isPlain(sum)) {
-        BoundAccumulator.addMeasure(all, i, wide.copyOf(states[sum] - FIRST_WIDE, 1), 0);
-      } else if (states[sum] != EMPTY) {
-        BoundAccumulator.add(all, i, Bound.exact(value(sum)), Kind.EXACT, Double.NaN);
+      if (form(sum) == WIDE) {
+        page(sum).wide.addTo(all, i, place(sum));
+      } else if (hasTerm(sum)) {
+        BoundAccumulator.add(all, i, term(sum), kind(sum), ofVariance(sum));
       }
     }
     return all;
@@ -143,8 +257,17 @@ final class PaneSums {
 
   /** Lengthens every arm by a factor. */
   void widen(double factor) {
-    wide.widen(factor);
-    Arrays.setAll(allowances, i -> factor * allowances[i]);
+    for (int sum = 0; sum < states.length; sum++) {
+      if (!isPlain(sum)) {
+        widened(sum);
+      }
+    }
+    for (InexactSums page : pages) {
+      if (page != null) {
+        page.wide.widen(factor);
+        Arrays.setAll(page.wideAllowances, i -> factor * page.wideAllowances[i]);
+      }
+    }
   }
 
   /** A copy with only some rows, each of so many sums. */
@@ -157,32 +280,45 @@ final class PaneSums {
     return kept;
   }
 
-  /** Writes a sum's state and then its figures. A whole number is written as a further state. */
+  /** Writes a sum's form and then its figures. A whole number is written as a further form. */
   void write(int sum, WireWriter out) {
     long whole = (long) values[sum];
+    int form = form(sum);
+    if (form == NUMBER && whole >= 0 && whole < 1L << 53 && (double) whole == values[sum]) {
+      out.number(FORMS + whole);
+      return;
+    }
+    out.number(form);
+    if (form == NUMBER) {
+      out.real(values[sum]);
+    } else if (form == WIDE) {
+      page(sum).wide.write(place(sum), out);
+    } else if (form >= SINGLE) {
+      out.sparseReal(values[sum]).sparseReal(figure(sum, LOW)).sparseReal(figure(sum, HIGH));
+      out.sparseReal(figure(sum, OF_VARIANCE));
+    }
     if (!isPlain(sum)) {
-      writeInFull(sum, 1, out.number(FIRST_WIDE));
-    } else if (states[sum] != NUMBER) {
-      out.number(states[sum]);
-    } else if (whole >= 0 && whole < 1L << 53 && (double) whole == values[sum]) {
-      out.number(FIRST_WIDE + 1 + whole);
-    } else {
-      out.number(NUMBER).real(values[sum]);
+      out.sparseReal(allowance(sum));
     }
   }
 
+  /** Becomes what {@link #write} wrote. */
   void read(int sum, WireReader in) {
-    long state = in.number();
+    long form = in.number();
     states[sum] = EMPTY;
     values[sum] = 0;
-    if (state > FIRST_WIDE) {
-      addExact(sum, (double) (state - FIRST_WIDE - 1));
-    } else if (state == FIRST_WIDE) {
-      int place = widened(sum);
-      wide.read(place, in);
-      allowances[place] = in.sparseReal();
-    } else if (state != EMPTY) {
-      addExact(sum, state == NULL ? Double.NaN : in.real());
+    if (form >= FORMS) {
+      addExact(sum, (double) (form - FORMS));
+    } else if (form == NULL || form == NUMBER) {
+      addExact(sum, form == NULL ? Double.NaN : in.real());
+    } else if (form != EMPTY) {
+      if (form == WIDE) {
+        page(sum).wide.read(widened(sum), in);
+      } else if (form >= SINGLE) {
+        Bound term = new Bound(in.sparseReal(), in.sparseReal(), in.sparseReal());
+        addTerm(sum, term, KINDS[(int) form - SINGLE], in.sparseReal());
+      }
+      allowByChance(sum, in.sparseReal());
     }
   }
 
@@ -198,10 +334,10 @@ final class PaneSums {
 
   void readInFull(int first, int count, WireReader in) {
     for (int sum = first; sum < first + count; sum++) {
-      wide.read(widened(sum), in);
+      page(sum).wide.read(widened(sum), in);
     }
     for (int sum = first; sum < first + count; sum++) {
-      allowances[states[sum] - FIRST_WIDE] = in.sparseReal();
+      page(sum).wideAllowances[place(sum)] = in.sparseReal();
     }
   }
 }

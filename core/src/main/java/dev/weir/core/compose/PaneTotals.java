@@ -85,27 +85,31 @@ final class PaneTotals {
    * The heap that some groups take, with the quarter by which arrays are too long on average. It
    * does not depend on how a table grew, so one that is restored keeps the same groups.
    */
-  static long bytesOf(PaneColumns columns, long groups, long nameBytes, long wideSums) {
+  static long bytesOf(PaneColumns columns, long groups, long nameBytes, long inexactBytes) {
     int figures = MOMENTS * (columns.ratios.size() + columns.others.length);
     int each = BYTES_PER_GROUP + PaneSums.PLAIN_BYTES * columns.measures() + Double.BYTES * figures;
-    return (5 * (groups * each + nameBytes + wideSums * PaneSums.WIDE_BYTES) + 3) / 4;
+    return (5 * (groups * each + nameBytes + inexactBytes) + 3) / 4;
   }
 
   long bytes() {
-    return bytesOf(columns, size(), names().start(size()), sums.wideSums());
+    return bytesOf(columns, size(), names().start(size()), sums.inexactBytes());
   }
 
   /** What it would take if every sum were wide. */
   long widestBytes() {
-    return bytesOf(columns, size(), names().start(size()), (long) size() * columns.measures());
+    return widestBytesOf(columns, size(), names().start(size()));
+  }
+
+  static long widestBytesOf(PaneColumns columns, long groups, long nameBytes) {
+    return bytesOf(columns, groups, nameBytes, groups * columns.measures() * InexactSums.WIDE_BYTES);
   }
 
   private long bytesOfGroup(int number) {
-    int wideSums = 0;
+    int inexactBytes = 0;
     for (int measure = 0; measure < columns.measures(); measure++) {
-      wideSums += sums.isPlain(number * columns.measures() + measure) ? 0 : 1;
+      inexactBytes += sums.inexactBytes(number * columns.measures() + measure);
     }
-    return bytesOf(columns, 1, names().length(number), wideSums);
+    return bytesOf(columns, 1, names().length(number), inexactBytes);
   }
 
   /** Keeps as many of the groups with the most events as fit. Of equal ones, it keeps the first. */
@@ -155,9 +159,11 @@ final class PaneTotals {
     return Arrays.copyOf(rows, kept.length * width);
   }
 
-  /** Gives every group a place in {@link #lost}. */
+  /** Gives every group a place in {@link #lost}. It must be done before lanes need one. */
   void reserveLost() {
-    lost = FlatArrays.reserve(lost, shards.length * columns.measures());
+    if (lost.length < shards.length * columns.measures()) {
+      lost = FlatArrays.reserve(lost, shards.length * columns.measures());
+    }
   }
 
   void reserve(int groupsInAll) {
@@ -189,6 +195,16 @@ final class PaneTotals {
     int number = groups.add(name, start, length);
     reserve(size());
     return number;
+  }
+
+  /** {@link #find} for a block of names. */
+  void findAll(byte[] names, int[] starts, int[] lengths, int count, int[] numbers) {
+    groups.findAll(names, starts, lengths, count, numbers);
+  }
+
+  /** {@link #enter} for a block of names. The caller must {@link #reserve} their totals. */
+  void nameAll(byte[] names, int[] starts, int[] lengths, int count, int[] numbers) {
+    groups.addAll(names, starts, lengths, count, numbers);
   }
 
   int size() {

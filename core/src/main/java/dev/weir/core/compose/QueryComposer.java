@@ -9,7 +9,6 @@ import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -230,9 +229,12 @@ final class QueryComposer {
   private long slotOf(GroupNames names, int row) {
     int start = names.start(row) + columns.groupLength(names, row);
     int length = names.start(row + 1) - 1 - start;
-    return length == 0
-        ? EventTime.WILD
-        : Long.parseLong(new String(names.buffer(), start, length, StandardCharsets.ISO_8859_1));
+    long slot = 0;
+    boolean isNegative = length > 0 && names.buffer()[start] == '-';
+    for (int at = isNegative ? start + 1 : start; at < start + length; at++) {
+      slot = 10 * slot + names.buffer()[at] - '0';
+    }
+    return length == 0 ? EventTime.WILD : isNegative ? -slot : slot;
   }
 
   private Map<Long, BitSet> placeByEventTime(

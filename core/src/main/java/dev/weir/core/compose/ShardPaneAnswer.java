@@ -1,5 +1,8 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.aggregate.FlatArrays;
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.job.GroupMap;
@@ -29,15 +32,20 @@ final class ShardPaneAnswer {
   /** By {@linkplain PaneColumns#wholeOf whole}, what a part without a row may have. */
   private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new GroupMap<>();
 
+  private final Spreads spreads;
+
   /**
    * By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is
    * filled only if offsets were skipped and a group can have several rows, by slot or by shard.
    */
-  private final Map<List<String>, double[]> spreads;
+  private static final class Spreads {
+    final GroupDictionary groups = new GroupDictionary();
+    double[] sums = {};
+  }
 
   /** The answers of those shards that have one. */
   static List<ShardPaneAnswer> of(PaneColumns columns, List<PaneResult> shards) {
-    Map<List<String>, double[]> spreads = new GroupMap<>();
+    Spreads spreads = new Spreads();
     return shards.stream()
         .flatMap(
             pane ->
@@ -52,7 +60,7 @@ final class ShardPaneAnswer {
       PaneColumns columns,
       Result result,
       Result.Answer answer,
-      Map<List<String>, double[]> spreads) {
+      Spreads spreads) {
     this.spreads = spreads;
     this.columns = columns;
     this.answer = answer;
@@ -76,7 +84,7 @@ final class ShardPaneAnswer {
       allowForOtherSlots();
     }
     if (skipped && (columns.hasSeveralSlotsInAWindow() || columns.spansShards)) {
-      answer.rows().forEach(this::addSpreads);
+      addSpreads();
     }
   }
 
@@ -120,12 +128,25 @@ final class ShardPaneAnswer {
     }
   }
 
-  private void addSpreads(Result.Row row) {
-    double[] sums =
-        spreads.computeIfAbsent(columns.groupOf(row.group()), g -> new double[columns.measures()]);
-    for (int measure : columns.sums) {
-      sums[measure] += spread(row.measures().get(measure));
+  private void addSpreads() {
+    GroupNames names = rows.names();
+    int[] all = IntStream.range(0, rows.size()).toArray();
+    int[] groups =
+        new GroupBatch(names, all, row -> columns.groupLength(names, row), spreads.groups::addAll).numbers;
+    spreads.sums = FlatArrays.reserve(spreads.sums, spreads.groups.size() * columns.measures());
+    for (int row = 0; row < groups.length; row++) {
+      for (int measure : columns.sums) {
+        spreads.sums[groups[row] * columns.measures() + measure] += spread(rows.bound(row, measure));
+      }
     }
+  }
+
+  /** The number of a row's group among the spreads, or {@link GroupDictionary#ABSENT}. */
+  int spreadsOf(int row) {
+    GroupNames names = rows.names();
+    return spreads.groups.size() == 0
+        ? GroupDictionary.ABSENT
+        : spreads.groups.find(names.buffer(), names.start(row), columns.groupLength(names, row));
   }
 
   /**
@@ -146,17 +167,15 @@ final class ShardPaneAnswer {
    * or shards come from the same draw, so their errors may be perfectly correlated. Each arm is
    * therefore enlarged, so that adding them in squares gives the plain sum of the original arms.
    */
-  double armOfVariance(Result.Row row, int measure) {
-    Bound bound = row.measures().get(measure);
-    double[] ofGroup = spreads.isEmpty() ? null : spreads.get(columns.groupOf(row.group()));
-    return ofGroup == null
+  double armOfVariance(Bound bound, int ofGroup, int measure) {
+    return ofGroup == GroupDictionary.ABSENT
         ? columns.confidence.z() * bound.standardError()
-        : Math.sqrt(spread(bound) * ofGroup[measure]);
+        : Math.sqrt(spread(bound) * spreads.sums[ofGroup * columns.measures() + measure]);
   }
 
   /** The same for a ratio. It is NaN if a group's rows in several slots may share a draw. */
   double armOfVariance(Bound ratio) {
-    return spreads.isEmpty() ? columns.confidence.z() * ratio.standardError() : Double.NaN;
+    return spreads.groups.size() == 0 ? columns.confidence.z() * ratio.standardError() : Double.NaN;
   }
 
   /**
@@ -188,10 +207,9 @@ final class ShardPaneAnswer {
    * row's flag, since a MAX or a sum of zeros is always off target, and would turn the row's other
    * measures into worst cases.
    */
-  Kind kindOf(Result.Row row, int measure) {
-    Bound bound = row.measures().get(measure);
+  Kind kindOf(int row, Bound bound) {
     boolean onTarget = bound.estimate() == 0 || bound.isWithin(columns.query.target());
-    boolean troubled = hasWorstCase || row.reasons().contains(Result.Reason.INVALID_INPUT);
+    boolean troubled = hasWorstCase || rows.flags(row).reasons().contains(Result.Reason.INVALID_INPUT);
     // Only one part of a breakdown is added over panes, and each pane has a draw of its own.
     return Kind.ofRow(columns.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
   }
@@ -207,7 +225,7 @@ final class ShardPaneAnswer {
    * @param whole null if it is not known
    */
   void allowForAbsent(List<String> whole, GroupTotalOverPanes total) {
-    List<AbsentGroupAllowance> ofPart = ofParts.get(whole);
+    List<AbsentGroupAllowance> ofPart = whole == null ? null : ofParts.get(whole);
     if (ofPart != null) {
       ofPart.forEach(total::allowFor);
     } else {

@@ -9,6 +9,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The groups' totals for a stretch of a query's time.
@@ -76,45 +79,79 @@ final class SliceTotals {
   /** Adds some of an answer's rows, by their numbers. */
   void addRows(ShardPaneAnswer answer, BitSet rows) {
     GroupNames names = answer.rows().names();
-    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      int number =
-          admit(names, row, columns.groupLength(names, row), answer.shard(), !hasDropped());
-      if (number == GroupDictionary.ABSENT) {
-        dropped.refuse(answer.rows().get(row).measures());
-      } else {
-        groups.get(number).addRow(answer, row);
-      }
+    int[] all = rows.stream().toArray();
+    long widestBytes = PaneTotals.widestBytesOf(columns, 1, names.start(names.size()) / Math.max(1, names.size()));
+    // It may be over its room while a pane is added, and by a little more within one step.
+    int step = (int) Math.max(1, Math.min(room.groups(), room.filledBytes() / widestBytes) / 4);
+    for (int from = 0; from < all.length; from += step) {
+      int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + step));
+      int firstNew = groups.size();
+      var batch = new GroupBatch(names, some, row -> columns.groupLength(names, row), lookup(!hasDropped()));
+      admit(batch, firstNew, row -> answer.shard(), (row, total) -> total.addRow(answer, row));
+      forEachRefused(batch, row -> dropped.refuse(answer.rows().get(row).measures()));
       if (isOver(2 * room.filledBytes(), 2L * room.groups())) {
         shrinkTo(room.filledBytes());
       }
     }
   }
 
-  /**
-   * The number of the group that has the first bytes of a name. Before format 4, a new group gets
-   * none unless it may be charged and there is room.
-   */
-  private int admit(GroupNames names, int name, int length, int shard, boolean mayCharge) {
-    byte[] buffer = names.buffer();
-    int start = names.start(name);
-    if (!columns.keepsLargest
-        && groups.find(buffer, start, length) == GroupDictionary.ABSENT
-        && !(mayCharge && charge(GroupNames.values(buffer, start, length)))) {
-      return GroupDictionary.ABSENT;
+  /** Before format 4, a new group gets no number unless it may be charged and there is room. */
+  private GroupBatch.Lookup lookup(boolean mayCharge) {
+    if (columns.keepsLargest) {
+      return groups::nameAll;
     }
-    int next = groups.size();
-    int number = groups.enter(buffer, start, length);
-    if (number == next) {
-      GroupTotalOverPanes standIn = unmet(groups, number, shard);
-      GroupTotalOverPanes total = groups.get(number);
-      total.moveTo(standIn.shard());
-      if (meetsOnlyNewGroups) {
-        total.add(standIn);
-      } else {
-        dropped.addStandIn(standIn, total);
+    return (names, starts, lengths, count, numbers) -> {
+      for (int i = 0; i < count; i++) {
+        numbers[i] = groups.find(names, starts[i], lengths[i]);
+        if (numbers[i] == GroupDictionary.ABSENT
+            && mayCharge
+            && charge(GroupNames.values(names, starts[i], lengths[i]))) {
+          numbers[i] = groups.enter(names, starts[i], lengths[i]);
+        }
+      }
+    };
+  }
+
+  private interface RowAdder {
+    void add(int row, GroupTotalOverPanes to);
+  }
+
+  /** Adds rows to their groups. A group from {@code firstNew} on first gets its stand-in's total. */
+  private void admit(GroupBatch batch, int firstNew, IntUnaryOperator shardOfRow, RowAdder adder) {
+    groups.reserve(groups.size());
+    if (hasDropped() && columns.keepsLargest) {
+      groups.reserveLost();
+    }
+    boolean[] hasBegun = new boolean[groups.size() - firstNew];
+    batch.forEach(
+        groups.size(),
+        columns.lanes,
+        i -> {
+          int number = batch.numbers[i];
+          GroupTotalOverPanes total = groups.get(number);
+          if (number >= firstNew && !hasBegun[number - firstNew]) {
+            hasBegun[number - firstNew] = true;
+            begin(total, unmet(groups, number, shardOfRow.applyAsInt(batch.rows[i])));
+          }
+          adder.add(batch.rows[i], total);
+        });
+  }
+
+  private void begin(GroupTotalOverPanes total, GroupTotalOverPanes standIn) {
+    total.moveTo(standIn.shard());
+    if (meetsOnlyNewGroups) {
+      total.add(standIn);
+    } else {
+      dropped.addStandIn(standIn, total);
+    }
+  }
+
+  private static void forEachRefused(GroupBatch batch, IntConsumer row) {
+    for (int i = 0; i < batch.rows.length; i++) {
+      if (batch.numbers[i] == GroupDictionary.ABSENT) {
+        row.accept(batch.rows[i]);
       }
     }
-    return number;
   }
 
   private boolean charge(List<String> key) {
@@ -194,18 +231,16 @@ final class SliceTotals {
       }
     }
     GroupNames names = answer.rows().names();
-    BitSet present = new BitSet();
-    settled.stream()
-        .map(row -> groups.find(names.buffer(), names.start(row), columns.groupLength(names, row)))
-        .filter(number -> number != GroupDictionary.ABSENT)
-        .forEach(present::set);
+    int[] rows = settled.stream().toArray();
     boolean hasWholes = !answer.wholes().isEmpty();
-    for (int n = present.nextClearBit(0); n < groups.size(); n = present.nextClearBit(n + 1)) {
-      GroupTotalOverPanes total = groups.get(n);
-      if (total.shard() == shard || total.shard() == anyShard) {
-        answer.allowForAbsent(hasWholes ? wholeOf(groups.key(n)) : null, total);
-      }
-    }
+    forEachGroupOutside(
+        new GroupBatch(names, rows, row -> columns.groupLength(names, row), groups::findAll),
+        number -> {
+          GroupTotalOverPanes total = groups.get(number);
+          if (total.shard() == shard || total.shard() == anyShard) {
+            answer.allowForAbsent(hasWholes ? wholeOf(groups.key(number)) : null, total);
+          }
+        });
     otherParts.forEach(
         (whole, total) -> {
           if (total.shard() == shard || total.shard() == anyShard) {
@@ -214,6 +249,19 @@ final class SliceTotals {
         });
     answer.allowForAbsent(null, otherGroups[shard]);
     answer.allowForAbsent(null, otherGroups[anyShard]);
+  }
+
+  private void forEachGroupOutside(GroupBatch batch, IntConsumer visitor) {
+    BitSet inside = new BitSet(groups.size());
+    Arrays.stream(batch.numbers).filter(n -> n != GroupDictionary.ABSENT).forEach(inside::set);
+    GroupBatch.forEachNumber(
+        groups.size(),
+        columns.lanes,
+        number -> {
+          if (!inside.get(number)) {
+            visitor.accept(number);
+          }
+        });
   }
 
   /** Allows for a whole's unseen parts in every group that may be one, since it cannot be kept. */
@@ -274,22 +322,25 @@ final class SliceTotals {
   /** Adds the totals of another stretch of time, which it leaves as they are. */
   void add(SliceTotals other) {
     GroupNames names = other.groups.names();
-    BitSet shared = new BitSet();
-    groups.reserve(names.size());
-    for (int n = 0; n < names.size(); n++) {
-      GroupTotalOverPanes theirs = other.groups.get(n);
-      int number = admit(names, n, names.length(n), theirs.shard(), true);
-      if (number == GroupDictionary.ABSENT) {
-        dropped.refuse(theirs.bounds(0));
-      } else {
-        groups.get(number).add(theirs);
-        shared.set(number);
-      }
+    int firstNew = groups.size();
+    int[] rows = IntStream.range(0, names.size()).toArray();
+    var batch = new GroupBatch(names, rows, names::length, lookup(true));
+    if (other.hasDropped() && columns.keepsLargest) {
+      groups.reserve(groups.size());
+      groups.reserveLost();
     }
-    for (int n = shared.nextClearBit(0); n < groups.size(); n = shared.nextClearBit(n + 1)) {
-      GroupTotalOverPanes total = groups.get(n);
-      other.dropped.addStandIn(other.unmet(groups, n, total.shard()), total);
-    }
+    admit(
+        batch,
+        firstNew,
+        row -> other.groups.get(row).shard(),
+        (row, total) -> total.add(other.groups.get(row)));
+    forEachRefused(batch, row -> dropped.refuse(other.groups.get(row).bounds(0)));
+    forEachGroupOutside(
+        batch,
+        number -> {
+          GroupTotalOverPanes total = groups.get(number);
+          other.dropped.addStandIn(other.unmet(groups, number, total.shard()), total);
+        });
     other.otherParts.forEach(
         (whole, theirs) -> {
           if (otherParts.containsKey(whole)) {

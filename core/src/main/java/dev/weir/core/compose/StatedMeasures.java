@@ -38,6 +38,8 @@ final class StatedMeasures {
       double times,
       double over) {}
 
+  private static final Bound ONE = Bound.exact(1);
+
   private final PaneColumns columns;
   private final ComposedQuery composition;
   private final List<Source> sources;
@@ -83,26 +85,49 @@ final class StatedMeasures {
     return sources.get(measure).top();
   }
 
-  /**
-   * Finds a group's columns without fractions, if they are exact and simple enough. One division of
-   * whole numbers that doubles hold rounds just as the {@link #evaluator} does.
-   *
-   * @return whether it did. A null is NaN.
-   */
-  boolean findExactColumns(GroupTotalOverPanes total, double[] values) {
-    if (ofColumns.length == 0 || !total.isPlain()) {
-      return false;
-    }
-    for (int column = 0; column < values.length; column++) {
+  /** Whether every column is just a measure, so that {@link #columnsOf} can be used. */
+  boolean hasOnlyMeasures() {
+    return ofColumns.length > 0;
+  }
+
+  /** A group's columns, as the {@link #evaluator} gives them but with fewer fractions. */
+  Bound[] columnsOf(GroupTotalOverPanes total, double eventsMissing) {
+    Bound[] found = new Bound[ofColumns.length];
+    boolean isPlain = eventsMissing == 0 && total.isPlain();
+    List<Bound> bounds = null;
+    for (int column = 0; column < found.length; column++) {
       Source source = ofColumns[column];
-      double top = source.times() * total.value(source.top());
-      double bottom = source.over() * (source.bottom() < 0 ? 1 : total.value(source.bottom()));
-      if (Math.abs(top) >= EXACT_BELOW || bottom >= EXACT_BELOW) {
-        return false;
+      if (isPlain) {
+        double bottom = source.bottom() < 0 ? 1 : total.value(source.bottom());
+        found[column] = exactly(source, total.value(source.top()), bottom);
       }
-      values[column] = bottom == 0 ? Double.NaN : top / bottom + 0.0;
+      if (found[column] == null) {
+        bounds = bounds == null ? total.bounds(eventsMissing) : bounds;
+        found[column] = columnOf(source, bounds);
+      }
     }
-    return true;
+    return found;
+  }
+
+  private static Bound columnOf(Source source, List<Bound> bounds) {
+    Bound top = bounds.get(source.top());
+    Bound bottom = source.bottom() < 0 ? ONE : bounds.get(source.bottom());
+    Bound exact =
+        top.isExact() && bottom.isExact() ? exactly(source, top.low(), bottom.low()) : null;
+    return exact != null ? exact : value(source, bounds).toBound();
+  }
+
+  /**
+   * One division of whole numbers that doubles hold rounds just as fractions do. Null for any other
+   * numbers but NaN, which is SQL's null.
+   */
+  private static Bound exactly(Source source, double topUnits, double bottomUnits) {
+    double top = source.times() * topUnits;
+    double bottom = source.over() * bottomUnits;
+    boolean isRounded = Math.abs(top) >= EXACT_BELOW || bottom >= EXACT_BELOW;
+    return isRounded || topUnits > Math.floor(topUnits) || bottomUnits > Math.floor(bottomUnits)
+        ? null
+        : Bound.exact(bottom == 0 ? Double.NaN : top / bottom + 0.0);
   }
 
   /** For a group with these bounds. It works out each measure when that is first needed. */

@@ -152,6 +152,15 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     return hasStandardErrors(measure) ? replicates[measure][row] : Double.NaN;
   }
 
+  public Bound bound(int row, int measure) {
+    return new Bound(
+        estimate(row, measure),
+        low(row, measure),
+        high(row, measure),
+        standardError(row, measure),
+        replicates(row, measure));
+  }
+
   /** Every row's flags are among these. */
   public List<Flags> distinctFlags() {
     return distinctFlags;
@@ -172,15 +181,7 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
       return given.get(row);
     }
     Bound[] bounds = new Bound[measures()];
-    for (int m = 0; m < bounds.length; m++) {
-      bounds[m] =
-          new Bound(
-              estimate(row, m),
-              low(row, m),
-              high(row, m),
-              standardError(row, m),
-              replicates(row, m));
-    }
+    Arrays.setAll(bounds, measure -> bound(row, measure));
     Flags flags = flags(row);
     return new Result.Row(names.values(row), Arrays.asList(bounds), flags.basis(), flags.reasons());
   }

@@ -59,7 +59,7 @@ class ComposerReplicaTest {
                   : new JobVersions.Version(changedMs, Long.MAX_VALUE, nextJob.compiled);
       var setup =
           new ComposerReplica.Setup(
-              versions, SHARDS, ofRecounts, bufferBytes, Composer.LEAST_ROOM_BYTES);
+              versions, SHARDS, ofRecounts, bufferBytes, Composer.LEAST_ROOM_BYTES, Lanes.ONE);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
 

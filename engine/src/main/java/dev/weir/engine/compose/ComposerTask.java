@@ -3,6 +3,7 @@ package dev.weir.engine.compose;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerReplica;
+import dev.weir.core.compose.Lanes;
 import dev.weir.core.job.Job;
 import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.HeapBudget;
@@ -121,7 +122,8 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
             topics.shards(),
             topics.ofRecounts(),
             HeapBudget.COMPOSERS_BUFFER_BYTES,
-            context.heap().composerRoomBytes());
+            context.heap().composerRoomBytes(),
+ topics.ofRecounts() ? Lanes.ONE : ComposerThreads.ALL_CORES);
     log = new KafkaComposerLog(context, topics, recounting);
     replica = new ComposerReplica(setup, log, this);
   }

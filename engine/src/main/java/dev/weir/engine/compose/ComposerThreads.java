@@ -1,5 +1,6 @@
 package dev.weir.engine.compose;
 
+import dev.weir.core.compose.Lanes;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapBudget;
@@ -10,6 +11,7 @@ import dev.weir.engine.recount.RecountThreads;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,10 @@ import org.slf4j.LoggerFactory;
  * fail over as quickly. Recounts have no deadline, and so their composer has no standby.
  */
 public final class ComposerThreads implements AutoCloseable {
+
+  /** The caller takes tasks too, so it never waits for a pool that is busy with other work. */
+  public static final Lanes ALL_CORES =
+      (tasks, task) -> IntStream.range(0, tasks).parallel().forEach(task);
 
   private static final Logger LOG = LoggerFactory.getLogger(ComposerThreads.class);
 
