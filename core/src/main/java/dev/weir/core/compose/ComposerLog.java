@@ -1,14 +1,11 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.failover.FencedLog;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * The operations that a {@link ComposerReplica} needs from the log. Each method blocks until it is
- * done, or throws. It may then have taken effect or not, and the host calls {@link
- * ComposerReplica#failed}.
- */
-public interface ComposerLog {
+/** The operations that a {@link ComposerReplica} needs from the log. Kafka and the simulator both implement it. */
+public interface ComposerLog extends FencedLog {
 
   /** Receives committed records, in order within each feed and within the ledger. */
   interface Listener {
@@ -23,9 +20,6 @@ public interface ComposerLog {
     /** What was published has been deleted, so earlier ledgers and snapshots are void. */
     void restarted();
   }
-
-  /** The time by the log's clock, as well as this node knows it. */
-  long nowMs();
 
   /** Whether a broker is known to have kept writers waiting from before one time until another. */
   default boolean wasStalled(long beforeMs, long untilMs) {
@@ -63,32 +57,17 @@ public interface ComposerLog {
   void poll(long timeoutMs, Listener listener);
 
   /**
-   * Fences every earlier leader, and then delivers all that they published. Rivals' claims from
-   * before its own are not delivered.
+   * Fences every earlier leader, and replies once it has delivered all that they published. Rivals'
+   * claims from before its own are not delivered.
    */
-  void claim(Listener listener);
-
-  /** False if a transaction has ended as asked, but the next needs a new claim. */
-  default boolean holdsClaim() {
-    return true;
-  }
+  Reply claim(Listener listener);
 
   /**
-   * Begins a transaction, and writes some windows and the new ledger. It returns the log's stamp on
-   * them, once they are all acknowledged and only the commit is left.
+   * Begins a transaction, and writes some windows and the new ledger. It replies with the log's
+   * stamp on them, once they are all acknowledged and only the commit is left.
    */
-  long write(List<ComposedWindow> windows, ComposerLedger ledger);
-
-  void commit();
-
-  /** After a commit, writes the receipt of the windows that are not marked late. */
-  default void confirm() {}
-
-  void abort();
+  Reply write(List<ComposedWindow> windows, ComposerLedger ledger);
 
   /** Commits a snapshot in place of the last. Only for the holder of the claim. */
   void save(byte[] snapshot);
-
-  /** Forgets the claim and any open transaction. */
-  void resign();
 }

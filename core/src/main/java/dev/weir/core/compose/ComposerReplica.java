@@ -1,6 +1,12 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.DeadlineSchedule;
+import static dev.weir.core.failover.ReplicaState.CATCHING_UP;
+import static dev.weir.core.failover.ReplicaState.CLAIMING;
+import static dev.weir.core.failover.ReplicaState.LEADER;
+import static dev.weir.core.failover.ReplicaState.STANDBY;
+
+import dev.weir.core.failover.Leadership;
+import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -14,10 +20,9 @@ import java.util.OptionalLong;
  * Runs a {@link Composer}, and publishes each of its windows exactly once. Every replica adds every
  * pane, so a standby has the windows in hand when it takes over.
  *
- * <p>It holds no election. Its host says whether it should lead, and a standby also takes over if a
- * window is overdue. Those are only hints. What keeps a window from being published twice is that a
- * claim fences every earlier leader, that a leader has read the ledger up to its own claim, and
- * that it resigns after any failed request, whose outcome it cannot know.
+ * <p>Replicas take turns at {@link Leadership}, as mergers do. Its host says whether it should lead,
+ * and a standby also takes over if a window is {@linkplain ComposerPatience overdue}. Those are only
+ * hints, on which no promise but that of time rests.
  *
  * <p>The leader saves a snapshot whenever the panes since the last one have grown as large as that
  * was. So a new replica reads about twice the state, however long the windows are. One thread owns
@@ -35,27 +40,6 @@ public final class ComposerReplica {
   private static final long LEAD_IN_SNAPSHOT_MS = 60_000;
 
   private static final long POLL_MS = 50;
-
-  /**
-   * The least time that a standby gives the leader to publish a window that the standby has already
-   * built.
-   */
-  private static final long LEADER_PATIENCE_MS = 400;
-
-  /**
-   * The time that a standby needs to claim and publish. It waits for the leader until this long
-   * before the deadline.
-   */
-  private static final long TAKEOVER_MS = 700;
-
-  /**
-   * How long it waits before claiming after a rival has claimed, or when the leader's window is
-   * late anyway.
-   */
-  private static final long BACKOFF_MS = 2000;
-
-  private static final long LONGEST_BACKOFF_MS = 128_000;
-  private static final long LONGEST_CLAIM_MS = 15_000;
 
   /**
    * What a replica is given.
@@ -86,6 +70,8 @@ public final class ComposerReplica {
   private final ComposerLog log;
   private final Observer observer;
   private final ComposerLog.Listener records = new Records();
+  private final Leadership leadership;
+  private final ComposerPatience patience = new ComposerPatience();
 
   private Composer composer;
   private PaneAssembler assembler;
@@ -95,44 +81,50 @@ public final class ComposerReplica {
   private List<ComposedWindow> inHand = List.of();
 
   private long inHandClosedMs;
-  private boolean leads;
   private long publishedToMs;
-  private long waitingSinceMs;
-  private long rivalClaimedMs = Long.MIN_VALUE / 2;
   private long panesSinceSnapshot;
   private long bytesUntilSnapshot;
   private long savedMs;
 
-  /**
-   * It doubles with each further claim for one window, since the leader may only need longer to
-   * write it. It comes down again as windows are written faster.
-   */
-  private long backoffMs = BACKOFF_MS;
-
-  /** When the claim that it is making began; negative if it is making none. */
-  private long claimBeganMs = -1;
-
-  private boolean inHandWasClaimed;
+  private long claimBeganMs;
   private boolean hasRestarted;
-  private long leaderWatchedUntilMs;
 
-  public ComposerReplica(Setup setup, ComposerLog log, Observer observer) {
+  /** The one in the open transaction. */
+  private ComposerLedger written;
+
+  /** The seed is for the jitter of its backoff. */
+  public ComposerReplica(Setup setup, ComposerLog log, Observer observer, long seed) {
     this.setup = setup;
     this.log = log;
     this.observer = observer;
+    leadership = new Leadership(log, new Turns(), seed);
   }
 
-  /** Does what is due. It blocks only inside the log's methods. */
+  /**
+   * Does what is due. It blocks only inside the log's methods. If those do block, it leaves no
+   * transaction open.
+   */
   public void step(boolean shouldLead) {
+    if (!leadership.isWaiting()) {
+      leadership.advance();
+      serve(shouldLead);
+    }
+    for (ReplicaState last = null; leadership.isWaiting() && leadership.state() != last; ) {
+      last = leadership.state();
+      leadership.advance();
+    }
+  }
+
+  private void serve(boolean shouldLead) {
+    ReplicaState state = leadership.state();
     if (composer == null) {
       open();
-    } else if (leads && !log.holdsClaim()) {
-      failed();
-    } else if (!leads && ((shouldLead && !isBackingOff()) || isOverdue())) {
-      claim();
-    } else if (leads && !inHand.isEmpty()) {
+    } else if (leadership.hasDroppedClaim() || (state == STANDBY && wantsLead(shouldLead))) {
+      claimBeganMs = log.nowMs();
+      leadership.claim(() -> log.claim(records));
+    } else if (state == LEADER && !inHand.isEmpty()) {
       publish();
-    } else if (leads && isSnapshotDue() && canBeSaved()) {
+    } else if (state == LEADER && isSnapshotDue() && canBeSaved()) {
       saveSnapshot();
     } else if (!inHand.isEmpty() || !addNextPane()) {
       if (inHand.isEmpty() && !setup.ofRecounts()) {
@@ -146,20 +138,27 @@ public final class ComposerReplica {
     }
   }
 
+  private boolean wantsLead(boolean shouldLead) {
+    long nowMs = log.nowMs();
+    OptionalLong dueMs = inHand.stream().mapToLong(ComposedWindow::dueMs).min();
+    return (shouldLead && !patience.yields(nowMs))
+        || (dueMs.isPresent() && nowMs >= patience.takeoverMs(dueMs.getAsLong()));
+  }
+
   /**
    * Tells it until when its host would make it lead if the leader's node died; 0 for not at all.
    */
   public void leaderIsWatchedUntil(long timeMs) {
-    leaderWatchedUntilMs = timeMs;
+    patience.leaderIsWatchedUntil(timeMs);
   }
 
   /** Tells it that the log threw during a step. */
   public void failed() {
-    resign();
-    // A claim most often fails because a rival is making one, which will take about as long.
-    long claimTookMs = claimBeganMs < 0 ? 0 : log.nowMs() - claimBeganMs;
-    claimBeganMs = -1;
-    waitingSinceMs = log.nowMs() + Math.min(LONGEST_CLAIM_MS, claimTookMs);
+    long nowMs = log.nowMs();
+    patience.failed(nowMs, leadership.state() == CLAIMING ? nowMs - claimBeganMs : 0);
+    if (leadership.state().leads()) { // A standby that could not read has no rival to make way for.
+      leadership.failed();
+    }
   }
 
   /** A time in the pane whose windows it would write next; empty until it has read the ledger. */
@@ -181,6 +180,9 @@ public final class ComposerReplica {
     Optional<byte[]> snapshot = log.open(records);
     if (!hasRestarted) { // Otherwise the snapshot may be from before that.
       restore(snapshot);
+      if (leadership.state() == CATCHING_UP) {
+        leadership.caughtUp();
+      }
     }
   }
 
@@ -293,9 +295,7 @@ public final class ComposerReplica {
     inHandClosedMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
     long beganMs = log.nowMs();
     inHand = composer.add(next.get(), this::isWanted);
-    // The leader needs about as long as this replica did to build the windows, and as long again to
-    // write them.
-    waitingSinceMs = 2 * log.nowMs() - beganMs;
+    patience.built(beganMs, log.nowMs());
     return true;
   }
 
@@ -336,73 +336,10 @@ public final class ComposerReplica {
     return paneEndMs > publishedToMs && (needsRecount || !setup.ofRecounts());
   }
 
-  private boolean isBackingOff() {
-    return log.nowMs() < rivalClaimedMs + backoffMs;
-  }
-
-  /**
-   * Whether a standby should take over a window that the leader has not published. It waits as long
-   * as it can, since fencing a leader that is merely slow adds to the delay.
-   */
-  private boolean isOverdue() {
-    if (inHand.isEmpty()) {
-      return false;
-    }
-    long dueMs = inHand.stream().mapToLong(ComposedWindow::dueMs).min().orElseThrow();
-    long soonestMs = waitingSinceMs + LEADER_PATIENCE_MS;
-    long claimMs =
-        soonestMs < dueMs && backoffMs == BACKOFF_MS
-            ? Math.max(soonestMs, dueMs - TAKEOVER_MS)
-            : waitingSinceMs + backoffMs;
-    if (claimMs < leaderWatchedUntilMs) { // So the leader is alive, and may yet be in time.
-      claimMs = Math.max(dueMs, waitingSinceMs + backoffMs);
-    }
-    return log.nowMs() >= claimMs;
-  }
-
-  private void claim() {
-    leads = true; // Until it hears of a later claim, which it may do before this call returns.
-    claimBeganMs = log.nowMs();
-    log.claim(records);
-    claimBeganMs = -1;
-    if (leads) {
-      noteClaim();
-      observer.claimed();
-    }
-  }
-
-  private void noteClaim() {
-    waitingSinceMs = log.nowMs();
-    backoffMs = inHandWasClaimed ? Math.min(2 * backoffMs, LONGEST_BACKOFF_MS) : backoffMs;
-    inHandWasClaimed = !inHand.isEmpty();
-  }
-
-  /**
-   * Publishes the windows in hand. Just before the commit it checks again which are late, and
-   * starts over if that has changed, so that no earlier pause can leave a late window unmarked.
-   */
   private void publish() {
-    long beganMs = log.nowMs();
     inHand = inHand.stream().map(this::flaggedIfStalled).toList();
-    ComposerLedger ledger = ledgerAt(beganMs);
-    long showsMs = beganMs;
-    while (true) {
-      long stampMs = log.write(inHand, ledger);
-      long nowMs = log.nowMs();
-      // The commit will take about as long as writing did. The log's stamp counts too, since this
-      // machine's clock lags behind it after a suspension.
-      long allowanceMs = Math.min(DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS, nowMs - beganMs);
-      showsMs = Math.max(showsMs, Math.max(nowMs + allowanceMs, stampMs));
-      if (ledgerAt(showsMs).equals(ledger)) {
-        break;
-      }
-      log.abort();
-      ledger = ledgerAt(showsMs);
-    }
-    log.commit();
-    observer.published(inHand, ledger);
-    records.published(ledger);
-    log.confirm();
+    written = ledgerAt(leadership.commitMs());
+    leadership.write(() -> log.write(inHand, written));
   }
 
   /**
@@ -425,10 +362,29 @@ public final class ComposerReplica {
         .withRoom(setup.roomBytes());
   }
 
-  private void resign() {
-    if (leads) {
-      leads = false;
-      log.resign();
+  private final class Turns implements Leadership.Replica {
+    @Override
+    public void changed(ReplicaState from, ReplicaState to) {
+      if (from == CLAIMING && to == LEADER) {
+        patience.claimed(log.nowMs(), !inHand.isEmpty());
+        observer.claimed();
+      }
+    }
+
+    @Override
+    public boolean hasReadClaim(long offset) {
+      return true; // Its log replies only then.
+    }
+
+    @Override
+    public boolean mayCommit(long writingMs) {
+      return ledgerAt(leadership.commitMs()).equals(written);
+    }
+
+    @Override
+    public void committed() {
+      observer.published(inHand, written);
+      records.published(written);
     }
   }
 
@@ -440,10 +396,9 @@ public final class ComposerReplica {
 
     @Override
     public void rivalClaimed() {
-      resign();
+      leadership.rivalClaimed();
       if (composer != null) { // A claim that is read during startup may be an old one.
-        rivalClaimedMs = log.nowMs();
-        noteClaim();
+        patience.rivalClaimed(log.nowMs(), !inHand.isEmpty());
       }
     }
 
@@ -460,9 +415,8 @@ public final class ComposerReplica {
     public void published(ComposerLedger ledger) {
       publishedToMs = Math.max(publishedToMs, ledger.closedMs());
       if (inHandClosedMs <= publishedToMs && !inHand.isEmpty()) {
-        long tookMs = log.nowMs() - waitingSinceMs;
-        backoffMs = Math.max(BACKOFF_MS, Math.min(backoffMs, 2 * tookMs));
-        inHandWasClaimed = false;
+        patience.published(log.nowMs());
+        leadership.resultPublished();
         inHand = List.of();
       }
     }

@@ -1,13 +1,11 @@
 package dev.weir.core.failover;
 
 import static dev.weir.core.failover.ReplicaState.ABORTING;
-import static dev.weir.core.failover.ReplicaState.BACKING_OFF;
 import static dev.weir.core.failover.ReplicaState.CATCHING_UP;
 import static dev.weir.core.failover.ReplicaState.CLAIMING;
 import static dev.weir.core.failover.ReplicaState.COMMITTING;
 import static dev.weir.core.failover.ReplicaState.LEADER;
 import static dev.weir.core.failover.ReplicaState.STANDBY;
-import static dev.weir.core.failover.ReplicaState.WRITING;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.DeadlineSchedule;
@@ -27,14 +25,10 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * One of a shard's two mergers, as a {@linkplain ReplicaState state machine}. Both replicas read
+ * One of a shard's two mergers, which take turns at {@link Leadership}. Both replicas read
  * every partial, and draft every result that is not long. The leader publishes. The standby claims
  * the shard if the leader's heartbeats stop, or if a due window does not appear in the ledger. So a
  * takeover waits for no consumer group, and is as quick on a Kafka with stock settings.
- *
- * <p>No result is published twice, whatever the timing: a claim fences every earlier leader, a
- * leader has read the ledger up to its own claim, and it resigns after any failed request, whose
- * outcome it cannot know.
  *
  * <p>One thread calls {@link #step} and {@link #failed}. The other methods are for any thread.
  */
@@ -96,7 +90,7 @@ public final class MergerReplica {
   }
 
   private record Transaction(
-      Merger.Draft draft, MergeDecision decision, PublicationLedger ledger, long beganMs) {}
+      Merger.Draft draft, MergeDecision decision, PublicationLedger ledger) {}
 
   private final Setup setup;
   private final DeadlineSchedule schedule;
@@ -104,11 +98,10 @@ public final class MergerReplica {
   private final ShardLog log;
   private final Observer observer;
   private final FailureDetector detector;
-  private final ElectionBackoff backoff;
+  private final Leadership leadership;
   private final LeaderShare share;
   private final ShardLog.Listener records = new Records();
 
-  private volatile ReplicaState state = CATCHING_UP;
   private volatile List<String> replicas;
   private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile boolean rivalStaysAlert;
@@ -117,7 +110,7 @@ public final class MergerReplica {
 
   private PublicationLedger ledgerAtStart;
   private Merger merger;
-  private ShardLog.Reply reply;
+  private FencedLog.Reply ledgerEnd;
   private long ledgerTimeoutAtMs = Long.MAX_VALUE;
   private Transaction transaction;
 
@@ -126,17 +119,9 @@ public final class MergerReplica {
 
   private String claimant = "";
   private long ownClaimOffset = -1;
-  private long claimBeganMs;
-  private long claimTookMs;
   private long steppedMs;
   private long abortedWindowMs;
   private Optional<Long> rewrite = Optional.empty();
-
-  /**
-   * The earliest time at which the last commit that it considered could have become visible. It is
-   * cleared when a commit succeeds.
-   */
-  private long commitNoEarlierThanMs;
 
   /** The replicas are the names of the nodes that now merge this shard, the senior first. */
   public MergerReplica(Setup setup, List<String> replicas, ShardLog log, Observer observer) {
@@ -147,32 +132,30 @@ public final class MergerReplica {
     schedule = new DeadlineSchedule(setup.compiled().job());
     composes = setup.settings().shard() == 0 && setup.compiled().job().composes();
     detector = new FailureDetector(setup.node());
-    backoff = new ElectionBackoff(setup.seed());
+    leadership = new Leadership(log, new Turns(), setup.seed());
     share = new LeaderShare(setup.node(), setup.settings().shard(), schedule);
     ledgerAtStart = PublicationLedger.startingAt(setup.firstWindowMs());
   }
 
   /** Does what is due. It blocks only inside the log's methods. */
   public void step() {
-    switch (state) {
-      case CATCHING_UP -> catchUp();
-      case STANDBY, BACKING_OFF, LEADER -> unlessUnreadable(this::serve);
-      case CLAIMING -> reply.value().ifPresent(this::claimWasSaved);
-      case WRITING -> reply.value().ifPresent(this::commitOrAbort);
-      case COMMITTING -> reply.value().ifPresent(done -> committed());
-      case ABORTING -> reply.value().ifPresent(done -> aborted());
+    if (state() == CATCHING_UP) {
+      catchUp();
+    } else if (leadership.isWaiting()) {
+      leadership.advance();
+    } else {
+      unlessUnreadable(this::serve);
     }
   }
 
   /** Tells it that the log threw during a step. */
   public void failed() {
-    reply = null;
+    ledgerEnd = null;
     ledgerTimeoutAtMs = Long.MAX_VALUE;
-    if (state != CATCHING_UP) {
-      backoff.requestFailed(log.nowMs());
+    if (state() != CATCHING_UP) {
       merger.wasInterrupted(log.nowMs());
-      backOff();
     }
+    leadership.failed();
   }
 
   /** A partial's sums are parsed only when they are added, which may be long after it came. */
@@ -186,17 +169,17 @@ public final class MergerReplica {
 
   private void catchUp() {
     log.inputPartitions(); // Asked now, so that the answer has come when it is needed.
-    if (reply == null) {
-      reply = log.ledgerEnd();
+    if (ledgerEnd == null) {
+      ledgerEnd = log.ledgerEnd();
     }
-    OptionalLong end = reply.value();
+    OptionalLong end = ledgerEnd.value();
     if (end.isPresent() && hasReadLedgerTo(end.getAsLong())) {
       log.followPartials(ledgerAtStart.resumeOffset());
       merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
       merger.spillsTo(log.spool());
       merger.windowsAreByArrival(log.isByArrival());
       owedSinceMs = merger.owedSinceMs();
-      become(STANDBY);
+      leadership.caughtUp();
     }
   }
 
@@ -221,14 +204,12 @@ public final class MergerReplica {
       merger.wasInterrupted(nowMs);
     }
     steppedMs = nowMs;
-    if (state == BACKING_OFF && backoff.isOver(nowMs)) {
-      become(STANDBY);
-    }
-    if (state == LEADER && !log.holdsClaim()) {
+    leadership.advance();
+    if (leadership.hasDroppedClaim()) {
       claim();
       return;
     }
-    boolean mayClaim = state == STANDBY && !(backoff.yields(nowMs) && detector.mayHaveRival(nowMs));
+    boolean mayClaim = state() == STANDBY && !(leadership.yields(nowMs) && detector.mayHaveRival(nowMs));
     if (mayClaim && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
       claim();
       return;
@@ -276,10 +257,10 @@ public final class MergerReplica {
     }
     // A standby serializes the result too, so that it is ready to take over and its code is
     // compiled.
-    if (state == LEADER || merger.standbyShouldDraft()) {
+    if (state() == LEADER || merger.standbyShouldDraft()) {
       render(merger.draft(due.get()));
     }
-    if (state == LEADER) {
+    if (state() == LEADER) {
       write(merger.draft(due.get()));
     } else if (mayClaim && merger.standbyShouldPublish(due.get(), nowMs)) {
       claim();
@@ -345,7 +326,7 @@ public final class MergerReplica {
    * is published; 0 if it would not.
    */
   public long watchesLeaderUntilMs(long nowMs) {
-    return state == STANDBY && rivalStaysAlert ? composingUntilMs(nowMs) : 0;
+    return state() == STANDBY && rivalStaysAlert ? composingUntilMs(nowMs) : 0;
   }
 
   /** Whether the claim is this node's own, or is vacant and this is the senior replica. */
@@ -356,22 +337,7 @@ public final class MergerReplica {
   }
 
   private void claim() {
-    claimBeganMs = log.nowMs();
-    become(CLAIMING);
-    reply = log.claim(setup.node());
-  }
-
-  private void claimWasSaved(long offset) {
-    ownClaimOffset = offset;
-    // Reading the ledger may reveal a later claim by the other replica, in which case this one has
-    // already backed off.
-    if (hasReadLedgerTo(offset + 1) && state == CLAIMING) {
-      become(LEADER);
-      // Or nodes might never hear which window to read again, or that the version has ended.
-      if (setup.settings().waitsForAll() || merger.ledger().isFinished()) {
-        log.announce(merger.plan());
-      }
-    }
+    leadership.claim(() -> log.claim(setup.node()));
   }
 
   private void render(Merger.Draft draft) {
@@ -379,104 +345,28 @@ public final class MergerReplica {
   }
 
   private MergeDecision decide(Merger.Draft draft) {
-    return merger.decide(draft, Math.max(log.nowMs(), commitNoEarlierThanMs));
+    return merger.decide(draft, leadership.commitMs());
   }
 
   private void write(Merger.Draft draft) {
     MergeDecision decision = decide(draft);
     log.render(draft.result(), decision);
     PublicationLedger ledger = merger.ledgerWith(draft.result().windowMs());
-    transaction = new Transaction(draft, decision, ledger, log.nowMs());
-    become(WRITING);
-    reply = log.write(draft.result(), decision, ledger);
-  }
-
-  /**
-   * Judges the late marks again now that only the commit is left, so that no pause before this
-   * moment can leave a late result unmarked.
-   */
-  private void commitOrAbort(long stampMs) {
-    long nowMs = log.nowMs();
-    long writingMs = nowMs - transaction.beganMs();
-    // A commit becomes visible after two replicated writes in a row, so it takes about as long as
-    // writing did.
-    long showsMs = nowMs + Math.min(DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS, writingMs);
-    // After a machine is suspended its clock is behind until it is next set, so the log's stamp is
-    // taken into account too.
-    commitNoEarlierThanMs = Math.max(commitNoEarlierThanMs, Math.max(showsMs, stampMs));
-    Merger.Draft draft = transaction.draft();
-    long windowMs = draft.result().windowMs();
-    // It aborts to wait for missing input only once for each window, since writing may always be
-    // this slow.
-    boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
-    if (awaitsInput || !decide(draft).equals(transaction.decision())) {
-      abortedWindowMs = windowMs;
-      // Otherwise only a late mark has changed, which is no reason to start waiting for input.
-      rewrite = Optional.of(windowMs).filter(w -> !awaitsInput);
-      become(ABORTING);
-      reply = log.abort();
-    } else {
-      become(COMMITTING);
-      reply = log.commit();
-    }
+    transaction = new Transaction(draft, decision, ledger);
+    leadership.write(() -> log.write(draft.result(), decision, ledger));
   }
 
   /** Whether the current result was aborted only so that it can be written again, marked late. */
   public boolean isMarkingLate() {
-    return state == ABORTING && rewrite.isPresent();
-  }
-
-  private void aborted() {
-    transaction = null;
-    become(LEADER);
-  }
-
-  private void committed() {
-    commitNoEarlierThanMs = 0;
-    observer.published(transaction.draft().result(), transaction.decision());
-    settle(transaction.ledger());
-    transaction = null;
-    become(LEADER);
-    log.announce(merger.plan());
-    log.confirm();
+    return state() == ABORTING && rewrite.isPresent();
   }
 
   private void settle(PublicationLedger ledger) {
     merger.settle(ledger, log.nowMs());
     rowsKeptShare = merger.rowsKeptShare();
     owedSinceMs = merger.owedSinceMs();
-    backoff.resultPublished();
+    leadership.resultPublished();
     detector.ledgerMoved();
-  }
-
-  private void backOff() {
-    if (state.leads()) {
-      if (transaction != null && log.nowMs() - transaction.beganMs() > SLOW_FAILURE_MS) {
-        merger.couldNotWrite(transaction.draft());
-      }
-      unconfirmed = state == COMMITTING ? transaction : unconfirmed;
-      transaction = null;
-      rewrite = Optional.empty();
-      commitNoEarlierThanMs = 0;
-      ledgerTimeoutAtMs = Long.MAX_VALUE;
-      log.resign();
-    }
-    become(BACKING_OFF);
-  }
-
-  private void become(ReplicaState next) {
-    ReplicaState last = state;
-    if (!last.mayBecome(next)) {
-      throw new IllegalStateException("A replica cannot go from " + last + " to " + next);
-    }
-    if (last == CLAIMING) {
-      claimTookMs = log.nowMs() - claimBeganMs;
-    }
-    if (last.leads() && !next.leads()) {
-      backoff.lostLead(log.nowMs(), claimTookMs);
-    }
-    state = next;
-    observer.changed(last, next);
   }
 
   /** Tells it which nodes now merge this shard, the senior first. */
@@ -485,7 +375,7 @@ public final class MergerReplica {
   }
 
   public ReplicaState state() {
-    return state;
+    return leadership.state();
   }
 
   public long untilHeartbeatMs(long nowMs) {
@@ -494,7 +384,7 @@ public final class MergerReplica {
 
   /** What to write among the shard's partials now. */
   public Heartbeat heartbeat(long nowMs) {
-    boolean leads = state.leads();
+    boolean leads = state().leads();
     return new Heartbeat(
         setup.node(), leads, leads && composes, nowMs, leads ? Map.of() : edgesToRelay);
   }
@@ -508,21 +398,76 @@ public final class MergerReplica {
     return merger == null ? 0 : merger.bytesHeld();
   }
 
+  private final class Turns implements Leadership.Replica {
+    @Override
+    public void changed(ReplicaState from, ReplicaState to) {
+      if (to == LEADER || !to.leads()) {
+        transaction = null;
+      }
+      observer.changed(from, to);
+      // After a claim too, or nodes might never hear which window to read again, or that the
+      // version has ended.
+      if (to == LEADER
+          && (from == COMMITTING
+              || (from == CLAIMING
+                  && (setup.settings().waitsForAll() || merger.ledger().isFinished())))) {
+        log.announce(merger.plan());
+      }
+    }
+
+    @Override
+    public void resigns(ReplicaState from) {
+      if (transaction != null && leadership.writingMs() > SLOW_FAILURE_MS) {
+        merger.couldNotWrite(transaction.draft());
+      }
+      unconfirmed = from == COMMITTING ? transaction : unconfirmed;
+      rewrite = Optional.empty();
+      ledgerTimeoutAtMs = Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean hasReadClaim(long offset) {
+      ownClaimOffset = offset;
+      return hasReadLedgerTo(offset + 1);
+    }
+
+    @Override
+    public boolean mayCommit(long writingMs) {
+      Merger.Draft draft = transaction.draft();
+      long windowMs = draft.result().windowMs();
+      // It aborts to wait for missing input only once for each window, since writing may always be
+      // this slow.
+      boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
+      if (!awaitsInput && decide(draft).equals(transaction.decision())) {
+        return true;
+      }
+      abortedWindowMs = windowMs;
+      // Otherwise only a late mark has changed, which is no reason to start waiting for input.
+      rewrite = Optional.of(windowMs).filter(w -> !awaitsInput);
+      return false;
+    }
+
+    @Override
+    public void committed() {
+      observer.published(transaction.draft().result(), transaction.decision());
+      settle(transaction.ledger());
+    }
+  }
+
   private final class Records implements ShardLog.Listener {
     @Override
     public void claimed(String node, long offset) {
       claimant = node;
       unconfirmed = null;
       detector.ledgerMoved();
-      if (state != CATCHING_UP && offset > ownClaimOffset && !node.equals(setup.node())) {
-        backoff.rivalClaimed(log.nowMs());
-        backOff();
+      if (offset > ownClaimOffset && !node.equals(setup.node())) {
+        leadership.rivalClaimed();
       }
     }
 
     @Override
     public void published(PublicationLedger ledger) {
-      if (state == CATCHING_UP) {
+      if (state() == CATCHING_UP) {
         ledgerAtStart = ledger;
       } else if (ledger.windowsMs() > merger.ledger().windowsMs()) {
         // A ledger with no more windows than it already knows of is one that it wrote itself.

@@ -1,10 +1,10 @@
 package dev.weir.core.failover;
 
-/** The states of a {@link MergerReplica}, and the transitions that are allowed between them. */
+/** The states of a replica's {@link Leadership}, and the transitions that are allowed between them. */
 public enum ReplicaState {
   /** It is reading the ledger, to learn which windows are published. */
   CATCHING_UP,
-  /** It merges and drafts as the leader does, and claims the shard if the leader fails. */
+  /** It works as the leader does, and claims the lead if the leader fails. */
   STANDBY,
   /** It is fencing the last leader, and then reading the ledger up to its own claim. */
   CLAIMING,

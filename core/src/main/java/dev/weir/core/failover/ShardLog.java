@@ -13,29 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 
 /**
  * The operations that a {@link MergerReplica} needs from the log, for one shard. Kafka and the
  * simulator both implement it.
- *
- * <p>At most one request is outstanding. Any method may throw, and so may a {@link Reply}. The
- * request may then have taken effect or not, and the host calls {@link MergerReplica#failed}.
  */
-public interface ShardLog {
-
-  /**
-   * The answer to a request. An implementation that blocks returns a reply that is already
-   * complete.
-   */
-  interface Reply {
-    /** Empty until the answer has come. */
-    OptionalLong value();
-
-    static Reply of(long value) {
-      return () -> OptionalLong.of(value);
-    }
-  }
+public interface ShardLog extends FencedLog {
 
   /** Receives committed records. Those of the ledger are in order, and so are the partials. */
   interface Listener {
@@ -50,9 +33,6 @@ public interface ShardLog {
     /** The partial is empty if it is corrupt. */
     void partial(Optional<Partial> partial, long offset);
   }
-
-  /** The time by the log's clock, as well as this node knows it. */
-  long nowMs();
 
   /** When this node last regained touch with the log. */
   long reconnectedMs();
@@ -132,13 +112,6 @@ public interface ShardLog {
    */
   Reply claim(String node);
 
-  /**
-   * False once it has dropped the last claim of its own accord. It does so when another broker
-   * comes to lead the shard, since a new claim is quicker than an old client's timeouts, and when a
-   * copy of a commit or an abort may still be on its way.
-   */
-  boolean holdsClaim();
-
   /** Serializes a result ahead of {@link #write}. Doing so again for the same decision is free. */
   void render(Result result, MergeDecision decision);
 
@@ -147,20 +120,6 @@ public interface ShardLog {
    * the commit is left, with the time at which the log stamped the result.
    */
   Reply write(Result result, MergeDecision decision, PublicationLedger ledger);
-
-  /** It fails rather than ask again for an unmarked result's commit after its deadline. */
-  Reply commit();
-
-  /**
-   * After a commit, writes the {@linkplain AwaitedReceipts receipt} of a result that is not marked
-   * late. If that is not readable within a moment, later polls write it.
-   */
-  default void confirm() {}
-
-  Reply abort();
-
-  /** Forgets the claim and any open transaction. The next request must be a new claim. */
-  void resign();
 
   /** Tells the readers what to sample. A plan may be lost, which costs only accuracy. */
   void announce(SamplePlan plan);

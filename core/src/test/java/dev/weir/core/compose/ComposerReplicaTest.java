@@ -60,7 +60,7 @@ class ComposerReplicaTest {
       var setup =
           new ComposerReplica.Setup(
               versions, SHARDS, ofRecounts, bufferBytes, Composer.LEAST_ROOM_BYTES, Lanes.ONE);
-      replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
+      replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this, shouldLead ? 1 : 2);
     }
 
     void step() {

@@ -143,7 +143,7 @@ final class FaultyComposerLog implements ComposerLog {
   }
 
   @Override
-  public void claim(Listener listener) {
+  public Reply claim(Listener listener) {
     mayFail();
     epoch = ++topics.epoch;
     ownClaim = topics.ledger.size();
@@ -151,20 +151,26 @@ final class FaultyComposerLog implements ComposerLog {
     topics.meanwhile.run();
     mayFail();
     readLedger(listener);
+    return Reply.of(ownClaim);
   }
 
   @Override
-  public long write(List<ComposedWindow> windows, ComposerLedger ledger) {
+  public boolean holdsClaim() {
+    return true;
+  }
+
+  @Override
+  public Reply write(List<ComposedWindow> windows, ComposerLedger ledger) {
     topics.meanwhile.run();
     topics.whileWriting.run();
     requireClaim();
     written = windows;
     writtenLedger = ledger;
-    return topics.nowMs;
+    return Reply.of(topics.nowMs);
   }
 
   @Override
-  public void commit() {
+  public Reply commit() {
     long requestedMs = topics.nowMs;
     topics.meanwhile.run();
     requireClaim();
@@ -172,11 +178,13 @@ final class FaultyComposerLog implements ComposerLog {
     written.forEach(
         w -> topics.published.add(new Published(w, writtenLedger.marksLate(w), requestedMs)));
     mayFail();
+    return Reply.of(0);
   }
 
   @Override
-  public void abort() {
+  public Reply abort() {
     requireClaim();
+    return Reply.of(0);
   }
 
   @Override

@@ -125,7 +125,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
             context.heap().composerRoomBytes(),
  topics.ofRecounts() ? Lanes.ONE : ComposerThreads.ALL_CORES);
     log = new KafkaComposerLog(context, topics, recounting);
-    replica = new ComposerReplica(setup, log, this);
+    replica = new ComposerReplica(setup, log, this, context.node().hashCode());
   }
 
   private String what() {

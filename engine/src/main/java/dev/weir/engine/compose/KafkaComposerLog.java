@@ -236,7 +236,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
-  public void claim(Listener listener) {
+  public Reply claim(Listener listener) {
     long offset = writer.claim(ledger.claimRecord(context.node().getBytes(UTF_8)));
     isLedgerChecked = false;
     consumer.readLedgerToClaim(offset, listener);
@@ -253,6 +253,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     if (writer.holdsClaim() && topics.ofRecounts()) {
       recordOutput(outputWatch.start(), closedMs, listener);
     }
+    return Reply.of(offset);
   }
 
   /**
@@ -330,12 +331,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
-  public long write(List<ComposedWindow> windows, ComposerLedger state) {
+  public Reply write(List<ComposedWindow> windows, ComposerLedger state) {
     if (!isLedgerChecked) {
       requireUnpublished(state.closedMs());
       isLedgerChecked = true;
     }
-    return patience.timing(() -> sendAll(windows, state));
+    return Reply.of(patience.timing(() -> sendAll(windows, state)));
   }
 
   private long unmarkedDueMs(ComposedWindow window, ComposerLedger state) {
@@ -373,8 +374,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
-  public void commit() {
+  public Reply commit() {
     receipts.commit();
+    return Reply.of(0);
   }
 
   @Override
@@ -383,8 +385,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
-  public void abort() {
+  public Reply abort() {
     writer.abort();
+    return Reply.of(0);
   }
 
   /** Each fragment's key is its number, so compaction keeps only the latest snapshot. */
