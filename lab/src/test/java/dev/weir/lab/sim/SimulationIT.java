@@ -34,6 +34,11 @@ class SimulationIT {
   }
 
   @Test
+  void composedWindowsComeOnceAndUnchangedUnderSeededFaults() {
+    passes("faults --runs 6 --composed");
+  }
+
+  @Test
   void losingANodeAtPeakMakesNoWindowLate() {
     passes("failover --faults 6");
   }

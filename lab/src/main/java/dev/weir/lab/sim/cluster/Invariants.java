@@ -93,13 +93,14 @@ final class Invariants {
     }
   }
 
-  /** The first measure of every simulated query is a sum of costs. */
+  /** The first measure of every plain query that is simulated is a sum of costs. */
   private boolean allowsForMissing(Result result) {
     double missing =
         result.eventsMissing().stream().asDoubleStream().findAny().orElse(Double.POSITIVE_INFINITY);
     double worstCase = missing * cluster.compiled().cap(1);
     return worstCase == 0
         || result.answers().stream()
+            .filter(answer -> answer.query().composition().isEmpty())
             .flatMap(answer -> answer.rows().stream())
             .map(row -> row.measures().get(0))
             .allMatch(sum -> sum.high() >= sum.low() + worstCase);
@@ -178,7 +179,7 @@ final class Invariants {
         .partials();
   }
 
-  private static void require(boolean holds, String invariant) {
+  static void require(boolean holds, String invariant) {
     if (!holds) {
       throw new IllegalStateException("Broken invariant: " + invariant);
     }

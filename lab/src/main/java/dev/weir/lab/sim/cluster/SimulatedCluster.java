@@ -43,6 +43,7 @@ public final class SimulatedCluster {
   private final List<SimulatedShardTopics> shards;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final RescueTopic rescueTopic;
+  private final SimulatedComposerTopics composerTopics;
   private final SimulatedConsumerGroup group = new SimulatedConsumerGroup(this);
   private final Invariants invariants = new Invariants(this);
   private final SimulationAuditor recorder;
@@ -66,6 +67,7 @@ public final class SimulatedCluster {
             .mapToObj(id -> new SimulatedBroker(id, network.addBroker()))
             .toList();
     rescueTopic = new RescueTopic(broker(2));
+    composerTopics = new SimulatedComposerTopics(compiled, config.shards());
     partitions =
         IntStream.range(0, config.partitions())
             .mapToObj(p -> new SimulatedPartition(List.of(broker(p), broker(p + 1), broker(p + 2))))
@@ -249,6 +251,10 @@ public final class SimulatedCluster {
 
   RescueTopic rescueTopic() {
     return rescueTopic;
+  }
+
+  SimulatedComposerTopics composerTopics() {
+    return composerTopics;
   }
 
   List<SimulatedNode> nodes() {

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.lab.sim.cluster.SimulatedNode.Moment;
 import dev.weir.lab.sim.network.Link;
 import java.util.List;
 import java.util.Locale;
@@ -77,7 +78,7 @@ public enum SimulatedFault {
       case PAUSE_ONCE_ASSIGNED -> {
         SimulatedNode joiner = visit(cluster, node.machine(), forMs + TRAP_MS);
         joiner.trap(
-            SimulatedNode.Moment.ASSIGNED, () -> joiner.pausedUntilMs = cluster.nowMs() + forMs);
+            Moment.ASSIGNED, () -> joiner.pausedUntilMs = cluster.nowMs() + forMs);
       }
       case DELAY_AND_LOSS -> {
         node.delayMs = random.nextLong(20, 300);
@@ -119,11 +120,13 @@ public enum SimulatedFault {
   }
 
   private void trapPublisher(SimulatedCluster cluster, long forMs) {
+    // A merger always publishes first, so a job with a composer has its traps set for that.
+    boolean composes = cluster.compiled().job().composes();
+    Moment writing = composes ? Moment.COMPOSER_WRITING : Moment.WRITING;
+    Moment committed = composes ? Moment.COMPOSER_COMMITTED : Moment.COMMITTED;
     for (SimulatedNode node : cluster.nodes()) {
       node.trap(
-          this == PAUSE_WHILE_PUBLISHING
-              ? SimulatedNode.Moment.WRITING
-              : SimulatedNode.Moment.COMMITTED,
+          this == PAUSE_WHILE_PUBLISHING ? writing : committed,
           () -> {
             cluster.nodes().forEach(SimulatedNode::clearTraps);
             if (this == PAUSE_WHILE_PUBLISHING) {

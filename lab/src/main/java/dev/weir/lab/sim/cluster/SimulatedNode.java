@@ -18,7 +18,9 @@ final class SimulatedNode {
   enum Moment {
     ASSIGNED,
     WRITING,
-    COMMITTED
+    COMMITTED,
+    COMPOSER_WRITING,
+    COMPOSER_COMMITTED
   }
 
   private final SimulatedCluster cluster;
@@ -37,6 +39,9 @@ final class SimulatedNode {
   private final SamplePlan[] planOfShard;
   private LatestSamplePlans plans;
   private int generation;
+
+  /** Null unless it merges shard 0 of a job with composed windows. */
+  private SimulatedComposer composer;
 
   long pausedUntilMs;
   long cutOffUntilMs;
@@ -82,6 +87,12 @@ final class SimulatedNode {
     }
     membership.work(nowMs);
     replicas.values().forEach(replica -> replica.work(nowMs));
+    if (!replicas.containsKey(0)) {
+      composer = null;
+    } else if (cluster.compiled().job().composes()) {
+      composer = composer == null ? new SimulatedComposer(cluster, this) : composer;
+      composer.work(replicas.get(0).replica());
+    }
     edgeLookups.work(nowMs);
     if (machine.reads()) {
       boolean merging = replicas.values().stream().anyMatch(replica -> replica.isBusy(nowMs));
@@ -105,6 +116,9 @@ final class SimulatedNode {
     readerThread.send(nowMs);
     rescuer.step(nowMs, replicas.containsKey(0));
     replicas.values().forEach(replica -> replica.send(nowMs));
+    if (composer != null) {
+      composer.send(nowMs);
+    }
   }
 
   private void take(WorkPlacement.Share share) {

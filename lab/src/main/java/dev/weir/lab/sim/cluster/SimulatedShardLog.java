@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -33,9 +32,8 @@ final class SimulatedShardLog implements ShardLog {
     private static final long serialVersionUID = 1;
   }
 
-  private static final long CLAIM_MS = 150;
-  private static final long FLUSH_MS = 30;
-  private static final long REQUEST_TIMEOUT_MS = 5000;
+  static final long CLAIM_MS = 150;
+  static final long FLUSH_MS = 30;
   private static final long TRANSACTION_TIMEOUT_MS = 15_000;
   private static final int BYTES_PER_ROW = 450;
   private static final int NO_CLAIM = -1;
@@ -71,7 +69,7 @@ final class SimulatedShardLog implements ShardLog {
   private int epoch = NO_CLAIM;
   private Result rendered;
   private Transaction open;
-  private Request request;
+  private SimulatedRequest request;
   private SamplePlan plan;
 
   SimulatedShardLog(SimulatedCluster cluster, SimulatedNode node, int number) {
@@ -244,6 +242,9 @@ final class SimulatedShardLog implements ShardLog {
             throw new RequestFailed();
           }
           shard.commit(open.ledger());
+          if (cluster.compiled().job().composes()) {
+            cluster.composerTopics().append(open.result(), open.ledger());
+          }
           long visibleMs = cluster.nowMs() + SimulatedCluster.STEP_MS + node.delayMs();
           cluster.published(open.result(), open.decision(), requestedMs, visibleMs);
           open = null;
@@ -306,7 +307,7 @@ final class SimulatedShardLog implements ShardLog {
         cluster.announce(number, plan);
         plan = null;
       }
-      Request sent = request;
+      SimulatedRequest sent = request;
       request = null;
       if (sent != null) {
         sent.arrive(nowMs);
@@ -315,40 +316,7 @@ final class SimulatedShardLog implements ShardLog {
   }
 
   private Reply request(long roundTripMs, LongSupplier effect) {
-    request = new Request(roundTripMs, effect, nowMs() + REQUEST_TIMEOUT_MS);
+    request = new SimulatedRequest(cluster, node, nowMs(), roundTripMs, effect);
     return request;
-  }
-
-  private final class Request implements Reply {
-    private final long roundTripMs;
-    private final LongSupplier effect;
-    private final long timeoutAtMs;
-    private long answerAtMs = Long.MAX_VALUE;
-    private OptionalLong answer = OptionalLong.empty();
-    private boolean isAnswered;
-
-    Request(long roundTripMs, LongSupplier effect, long timeoutAtMs) {
-      this.roundTripMs = roundTripMs;
-      this.effect = effect;
-      this.timeoutAtMs = timeoutAtMs;
-    }
-
-    void arrive(long nowMs) {
-      answerAtMs = nowMs + roundTripMs;
-      try {
-        answer = OptionalLong.of(effect.getAsLong());
-      } catch (RequestFailed e) {
-        answer = OptionalLong.empty();
-      }
-    }
-
-    @Override
-    public OptionalLong value() {
-      isAnswered |= cluster.nowMs() >= answerAtMs && node.hears();
-      if (isAnswered ? answer.isEmpty() : cluster.nowMs() > timeoutAtMs) {
-        throw new RequestFailed();
-      }
-      return isAnswered ? answer : OptionalLong.empty();
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
@@ -99,6 +101,15 @@ public final class SimulationAuditor {
     markIf(result.eventsUnread() > 0, ExercisedEdgeCase.UNREAD_OFFSETS_COUNTED);
     markIf(result.eventsMissing().isEmpty(), ExercisedEdgeCase.RESULT_WITH_AN_OPEN_BOUND);
     markIf(result.eventsUnopened() > 0, ExercisedEdgeCase.RESULT_WITH_BLOCKS_SHED);
+  }
+
+  void received(List<ComposedWindow> windows, ComposerLedger ledger, long appendedMs, long visibleMs) {
+    transactions++;
+    for (ComposedWindow window : windows) {
+      for (byte[] json : ResultJson.composed(job, window, ledger.marksLate(window))) {
+        audit.add(new ResultWithCommitTime(parser.parse(json), transactions, appendedMs, visibleMs));
+      }
+    }
   }
 
   private void markIf(boolean happened, ExercisedEdgeCase mark) {

@@ -104,6 +104,19 @@ public final class SimulatedJobs {
             + "labels_per_stratum: 1\n");
   }
 
+  /** The contract's job and a hopping window, which is composed. */
+  public static Job hopping() {
+    String query =
+        """
+          hopping:
+            sql: >
+              SELECT %s, %s, AVG(cost_micros) AS price FROM TABLE(HOP(TABLE impressions,
+                DESCRIPTOR(log_time), INTERVAL '10' SECOND, INTERVAL '30' SECOND))
+              GROUP BY window_start, window_end, %1$s
+        """;
+    return JobFile.parse(SCHEMA + pacingQuery(95) + query.formatted(GROUP, SPEND));
+  }
+
   /** Groups that each have many strata, whose errors may go together. */
   public static Job byCampaign(int confidence) {
     String measures = SPEND + ", " + IMPRESSIONS + " AS impressions, AVG(cost_micros) AS price";

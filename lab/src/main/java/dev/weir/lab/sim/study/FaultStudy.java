@@ -23,10 +23,13 @@ public final class FaultStudy extends Study {
   @Option(names = "--prove-fired", description = "Fail unless every fault and effect was seen.")
   private boolean provesFired;
 
+  @Option(names = "--composed", description = "Give the job a hopping window too.")
+  private boolean composes;
+
   @Override
   void run() {
     List<SeededFaultRun> runs =
-        inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), SeededFaultRun::of);
+        inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), seed -> SeededFaultRun.of(seed, composes));
     MarkdownTable table = new MarkdownTable(List.of("fault or effect", "times"));
     for (SimulatedFault fault : SimulatedFault.values()) {
       long times =
@@ -35,6 +38,9 @@ public final class FaultStudy extends Study {
       demand(times > 0 || !provesFired, "no run had the fault " + fault);
     }
     for (ExercisedEdgeCase mark : ExercisedEdgeCase.values()) {
+      if (mark.needsComposer() && !composes) {
+        continue;
+      }
       long times = runs.stream().mapToLong(run -> run.marks().getOrDefault(mark, 0L)).sum();
       table.add("effect: " + mark.name().toLowerCase(Locale.ROOT).replace('_', ' '), times);
       demand(times > 0 || !provesFired, "no run had the effect " + mark);
@@ -55,9 +61,9 @@ public final class FaultStudy extends Study {
     for (SeededFaultRun run : runs) {
       demand(
           run.failures().isEmpty(),
-          "%s%n  %s%n  To see it again: ./weir simulate faults --runs 1 --seed %d"
+          "%s%n  %s%n  To see it again: ./weir simulate faults --runs 1 --seed %d%s"
               .formatted(
-                  String.join(" ", run.failures()), String.join("; ", run.story()), run.seed()));
+                  String.join(" ", run.failures()), String.join("; ", run.story()), run.seed(), composes ? " --composed" : ""));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.study;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.lab.sim.cluster.CpuCosts;
 import dev.weir.lab.sim.cluster.ExercisedEdgeCase;
@@ -59,10 +60,10 @@ record SeededFaultRun(
   /** Twice the longest outage. The bursts go on meanwhile. */
   private static final int MOST_WINDOWS_TO_HEAL = 30;
 
-  static SeededFaultRun of(long seed) {
+  static SeededFaultRun of(long seed, boolean composes) {
     SplittableRandom random = new SplittableRandom(seed);
     List<String> story = new ArrayList<>();
-    SimulatedCluster cluster = new SimulatedCluster(blueprint(seed, random, story));
+    SimulatedCluster cluster = new SimulatedCluster(blueprint(seed, composes, random, story));
     List<SimulatedFault> faults = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     List<AuditReport.Window> windows = List.of();
@@ -74,6 +75,11 @@ record SeededFaultRun(
       if (last.timing() != AuditReport.Timing.ON_TIME || last.reasons().contains("missing_input")) {
         failures.add("The cluster did not recover: " + last);
       }
+      report.windows().stream()
+          .filter(w -> w.query().equals("hopping"))
+          .reduce((earlier, later) -> later)
+          .filter(w -> w.timing() != AuditReport.Timing.ON_TIME)
+          .ifPresent(w -> failures.add("The composer did not recover: " + w));
     } catch (IllegalStateException e) {
       failures.add(e.getMessage());
     }
@@ -90,7 +96,7 @@ record SeededFaultRun(
   }
 
   private static SimulationConfig blueprint(
-      long seed, SplittableRandom random, List<String> story) {
+      long seed, boolean composes, SplittableRandom random, List<String> story) {
     Scenario scenario = anyOf(Scenario.values(), random);
     Set<Scenario> scenarios = Set.of(scenario);
     BurstSchedule bursts =
@@ -98,14 +104,15 @@ record SeededFaultRun(
             7_000, 25_000, BURST_EVERY_MS, Math.min(8, BurstSchedule.of(scenarios, 0).factor()), 0);
     int nodes = random.nextInt(2, 7);
     int shards = random.nextInt(1, 4);
-    boolean breakdown = random.nextInt(8) == 0;
+    boolean breakdown = random.nextInt(8) == 0 && !composes;
     double busy = random.nextDouble(0.2, 0.7);
     story.add(
         "%s, %d nodes %.0f%% busy between bursts, %d shards%s"
             .formatted(scenario, nodes, 100 * busy, shards, breakdown ? ", a breakdown" : ""));
     double cores = LOAD.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / busy / nodes;
+    Job plain = breakdown ? SimulatedJobs.breakdown(95) : SimulatedJobs.pacing(95);
     return SimulationConfig.of(
-            breakdown ? SimulatedJobs.breakdown(95) : SimulatedJobs.pacing(95),
+            composes ? SimulatedJobs.hopping() : plain,
             new PackedBatchGenerator(new Traffic(LOAD, bursts, scenarios, seed)),
             Collections.nCopies(nodes, new SimulatedNodeSpec(cores, ROOM, true, true)),
             shards,

@@ -9,6 +9,6 @@ class BacklogTest {
   /** This seed takes all three nodes down for over four minutes, and bursts go on afterwards. */
   @Test
   void aBusyClusterWorksOffALongOutageWithinFiveMinutes() {
-    assertThat(SeededFaultRun.of(525).failures()).isEmpty();
+    assertThat(SeededFaultRun.of(525, false).failures()).isEmpty();
   }
 }
