@@ -1,9 +1,14 @@
 package dev.weir.engine.block;
 
+import dev.weir.core.compose.Lanes;
 import dev.weir.engine.arrow.ArrowTable;
 import dev.weir.kafka.BlockHeader;
+import dev.weir.kafka.produce.ReadyBatch;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -23,9 +28,12 @@ public final class ResultSender {
   /** Kafka's default limit on a batch, less some room. */
   private static final int LARGEST_RECORD_BYTES = 1_000_000;
 
+  private record Written(List<ReadyBatch> batches, Future<RecordMetadata> first) {}
+
   private final ReadyBatchWriter out;
   private final ResultLayout layout;
   private final JsonRecordBuilder json = new JsonRecordBuilder();
+  private final IdentityHashMap<ProducerRecord<byte[], byte[]>, Written> prepared = new IdentityHashMap<>();
   private boolean followsLargeBlock;
 
   public ResultSender(ReadyBatchWriter out, ResultLayout layout) {
@@ -34,10 +42,41 @@ public final class ResultSender {
   }
 
   /**
+   * Writes the rows of those parts that are large blocks side by side, and holds their batches until
+   * {@link #send} is given the same parts. Nothing is published until then.
+   */
+  public void prepare(List<ProducerRecord<byte[], byte[]>> parts, Lanes lanes) {
+    var large =
+        parts.stream()
+            .filter(part -> layout.hasJsonRows() && part.value().length >= LARGE_BLOCK_BYTES)
+            .filter(part -> ArrowTable.isStream(part.value()))
+            .toList();
+    Written[] written = new Written[large.size()];
+    lanes.run(written.length, i -> written[i] = writeAside(large.get(i)));
+    prepared.clear();
+    for (int i = 0; i < written.length; i++) {
+      prepared.put(large.get(i), written[i]);
+    }
+  }
+
+  private Written writeAside(ProducerRecord<byte[], byte[]> block) {
+    List<ReadyBatch> batches = new ArrayList<>();
+    ResultSender aside = new ResultSender(out.aside(batches::add), layout);
+    Future<RecordMetadata> first = aside.send(block);
+    aside.finish();
+    return new Written(batches, first);
+  }
+
+  /**
    * Sends a part of a result: a JSON record as it is, or a block as the layout says, with the
    * part's headers on each record. It gives the fate of the first record.
    */
   public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> part) {
+    Written ahead = prepared.remove(part);
+    if (ahead != null) {
+      out.append(ahead.batches());
+      return ahead.first();
+    }
     byte[] value = part.value();
     if (!ArrowTable.isStream(value)) {
       return out.send(value, part.headers());

@@ -60,6 +60,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private static final byte[] NO_SNAPSHOT = {0};
 
+  /** Kafka takes the batches of one lot while the next is being written. */
+  private static final int BLOCKS_AT_ONCE = 6;
+
   private final NodeContext context;
   private final LeadInReader leadIns;
   private final WrittenPaneRecounts recounted;
@@ -357,20 +360,30 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
           topics.ofRecounts()
               ? ResultParts.composedRecount(job, window)
               : ResultParts.composed(job, window, state.marksLate(window));
-      for (int i = 0; i < records.size(); i++) {
-        var output =
-            new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, records.get(i));
-        long dueMs = Transactions.NO_DEADLINE;
-        if (i == records.size() - 1) {
-          dueMs = unmarkedDueMs(window, state);
-          JobIdHeader.mark(output, version.id()).headers().add(LEDGER_HEADER, state.toBytes());
-        }
-        last = receipts.send(JobVersionHeader.mark(output, version.jobVersion()), dueMs);
-      }
+      var outputs =
+          records.stream()
+              .map(value -> new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, value))
+              .toList();
+      var closing = outputs.get(outputs.size() - 1);
+      JobIdHeader.mark(closing, version.id()).headers().add(LEDGER_HEADER, state.toBytes());
+      outputs.forEach(output -> JobVersionHeader.mark(output, version.jobVersion()));
+      sendRows(outputs.subList(0, outputs.size() - 1));
+      last = receipts.send(closing, unmarkedDueMs(window, state));
     }
     receipts.flush();
     outputWatch.check(); // A new topic must get the older windows first.
     return KafkaFutures.await(last).timestamp();
+  }
+
+  /** A window goes to one partition, so its blocks are written side by side and sent in order. */
+  private void sendRows(List<ProducerRecord<byte[], byte[]>> blocks) {
+    for (int i = 0; i < blocks.size(); i++) {
+      if (i % BLOCKS_AT_ONCE == 0 && !topics.ofRecounts()) {
+        int to = Math.min(blocks.size(), i + BLOCKS_AT_ONCE);
+        receipts.prepare(blocks.subList(i, to), ComposerThreads.ALL_CORES);
+      }
+      receipts.send(blocks.get(i), Transactions.NO_DEADLINE);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.weir.engine.late;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.weir.core.compose.Lanes;
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.engine.WorkerThread;
@@ -122,6 +123,11 @@ public final class ReceiptWriter implements AutoCloseable {
       stoppedMs = OptionalLong.of(nowMs);
     }
     return stoppedMs.isPresent();
+  }
+
+  /** See {@link ResultSender#prepare}. */
+  public void prepare(List<ProducerRecord<byte[], byte[]>> next, Lanes lanes) {
+    results.prepare(next, lanes);
   }
 
   /** Waits until all that it was given has been acknowledged. */

@@ -60,14 +60,30 @@ public final class ReadyBatchWriter {
 
   /** The codec is named as in a producer's {@code compression.type}. */
   public ReadyBatchWriter(String codec, List<Header> onEveryRecord, Consumer<ReadyBatch> receiver) {
-    this.receiver = receiver;
-    this.onEveryRecord = onEveryRecord;
-    compression =
+    this(
         switch (codec) {
           case "gzip" -> Compression.gzip().level(1).build();
           case "zstd" -> Compression.zstd().level(1).build();
           default -> Compression.of(codec).build();
-        };
+        }, onEveryRecord, receiver);
+  }
+
+  private ReadyBatchWriter(
+      Compression compression, List<Header> onEveryRecord, Consumer<ReadyBatch> receiver) {
+    this.compression = compression;
+    this.onEveryRecord = onEveryRecord;
+    this.receiver = receiver;
+  }
+
+  /** One for another thread, whose batches this one can later {@link #append}. */
+  public ReadyBatchWriter aside(Consumer<ReadyBatch> holder) {
+    return new ReadyBatchWriter(compression, onEveryRecord, holder);
+  }
+
+  /** Ends the open batch, and hands on some that were written {@link #aside}. */
+  public void append(List<ReadyBatch> batches) {
+    endBatch();
+    batches.forEach(receiver);
   }
 
   /** One that writes through a producer, and is good for that producer's open transaction only. */

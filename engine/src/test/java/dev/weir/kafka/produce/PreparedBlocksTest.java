@@ -1,0 +1,74 @@
+package dev.weir.kafka.produce;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Field;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
+import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.block.ResultLayout;
+import dev.weir.engine.block.ResultSender;
+import dev.weir.engine.compose.ComposerThreads;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** It is in this package so as to open the batches. */
+class PreparedBlocksTest {
+
+  private static final int ROWS = 25_000;
+
+  @Test
+  void blocksThatAreWrittenSideBySideGiveTheSameRecordsInTheSameOrder() {
+    List<String> inTurn = send(false);
+
+    assertThat(inTurn).hasSize(ROWS);
+    assertThat(send(true).equals(inTurn)).as("the same records").isTrue();
+  }
+
+  /** Each record's value and headers. */
+  private static List<String> send(boolean prepares) {
+    List<ReadyBatch> batches = new ArrayList<>();
+    var sender =
+        new ResultSender(
+            new ReadyBatchWriter("none", List.of(), batches::add), new ResultLayout(true, true, "none"));
+    var parts =
+        block().toArrow().stream().map(part -> new ProducerRecord<byte[], byte[]>("t", part)).toList();
+    if (prepares) {
+      sender.prepare(parts, ComposerThreads.ALL_CORES);
+      assertThat(batches).isEmpty();
+    }
+    assertThat(parts.stream().map(sender::send).toList()).hasSizeGreaterThan(3);
+    sender.finish();
+    List<String> records = new ArrayList<>();
+    for (ReadyBatch batch : batches) {
+      for (var record : batch.from(1, (short) 0, 0, false).records()) {
+        records.add(ISO_8859_1.decode(record.value()) + Arrays.toString(record.headers()));
+      }
+    }
+    return records;
+  }
+
+  private static ResultBlock block() {
+    List<Result.Row> rows =
+        IntStream.range(0, ROWS)
+            .mapToObj(
+                n ->
+                    new Result.Row(
+                        List.of("c" + n), List.of(Bound.exact(n)), Result.Basis.EXACT, Set.of()))
+            .toList();
+    var heading =
+        new ResultBlock.Heading(
+            "q", 0, 1, false, 0, 0.95, false, List.of(Field.text("name")), List.of("m"));
+    return new ResultBlock(
+        heading, new ResultBlock.Rows(ResultRows.of(1, rows), new BitSet()), Optional.empty());
+  }
+}
