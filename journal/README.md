@@ -26,6 +26,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Results as blocks of columns](blocks-of-columns.md)
 - [Raising shards, and totals across them](raising-shards.md)
 - [Composing a quarter of a million groups](composed-columns.md)
+- [Composing estimates, on all cores](composing-on-all-cores.md)
 - [Recounts and bills with many groups](recounts-many-groups.md)
 
 ## Reading and shedding
@@ -66,6 +67,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Mergers: a fencing standby, not Kafka Streams](merger.md)
 - [Taking over before the cutoff](takeover.md)
 - [One copy of failover and fetching, for Kafka and the simulator](state-machines.md)
+- [One state machine for mergers and composers](composers-leadership.md)
 - [One fenced writer, and one ledger](one-fenced-writer.md)
 - [Giving the composer its shard's coordinator](composers-coordinator.md)
 - [Rescue by sampling](rescue.md)

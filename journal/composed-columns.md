@@ -60,3 +60,4 @@ Format 3 keeps its charges, its snapshots and its first-come rule, since its nod
 ## Not done
 
 One thread still composes every shard. At 0.7 µs a group that is not the limit at 250,000. Inexact rows are still objects for a moment, and were not profiled. Event time was not run at this size.
+[A later entry](composing-on-all-cores.md) takes these up.

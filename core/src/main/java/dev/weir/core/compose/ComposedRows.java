@@ -10,6 +10,7 @@ import dev.weir.core.merge.ResultRows;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** Collects the rows of one composed window into columns, and flags each. */
@@ -34,7 +35,7 @@ final class ComposedRows {
   }
 
   /** A row's columns, and what they say of it. Any thread may make one. */
-  record Finished(Bound[] bounds, boolean uncertain, boolean isExact, boolean onTarget) {}
+  record Finished(List<Bound> bounds, boolean uncertain, boolean isExact, boolean onTarget) {}
 
   Finished finish(HavingAndTopNSelector.Selected selected) {
     Bound[] bounds = new Bound[rows.measures()];
@@ -51,7 +52,7 @@ final class ComposedRows {
       onTarget &=
           column.value() instanceof PostAggregateExpression.Rank || isOnTarget(bounds[i], column);
     }
-    return new Finished(bounds, isUncertain, isExact, onTarget);
+    return new Finished(Arrays.asList(bounds), isUncertain, isExact, onTarget);
   }
 
   void add(HavingAndTopNSelector.Selected selected) {
@@ -68,8 +69,8 @@ final class ComposedRows {
     if (finished.uncertain()) {
       uncertain.set(row);
     }
-    for (int i = 0; i < finished.bounds().length; i++) {
-      rows.setBound(row, i, finished.bounds()[i]);
+    for (int i = 0; i < finished.bounds().size(); i++) {
+      rows.setBound(row, i, finished.bounds().get(i));
     }
   }
 

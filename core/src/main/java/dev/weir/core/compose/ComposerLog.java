@@ -4,7 +4,10 @@ import dev.weir.core.failover.FencedLog;
 import java.util.List;
 import java.util.Optional;
 
-/** The operations that a {@link ComposerReplica} needs from the log. Kafka and the simulator both implement it. */
+/**
+ * The operations that a {@link ComposerReplica} needs from the log. Kafka and the simulator both
+ * implement it.
+ */
 public interface ComposerLog extends FencedLog {
 
   /** Receives committed records, in order within each feed and within the ledger. */

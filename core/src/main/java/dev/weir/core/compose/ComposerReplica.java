@@ -20,9 +20,9 @@ import java.util.OptionalLong;
  * Runs a {@link Composer}, and publishes each of its windows exactly once. Every replica adds every
  * pane, so a standby has the windows in hand when it takes over.
  *
- * <p>Replicas take turns at {@link Leadership}, as mergers do. Its host says whether it should lead,
- * and a standby also takes over if a window is {@linkplain ComposerPatience overdue}. Those are only
- * hints, on which no promise but that of time rests.
+ * <p>Replicas take turns at {@link Leadership}, as mergers do. Its host says whether it should
+ * lead, and a standby also takes over if a window is {@linkplain ComposerPatience overdue}. Those
+ * are only hints, on which no promise but that of time rests.
  *
  * <p>The leader saves a snapshot whenever the panes since the last one have grown as large as that
  * was. So a new replica reads about twice the state, however long the windows are. One thread owns
@@ -52,7 +52,12 @@ public final class ComposerReplica {
    * @param lanes for composing results. Recounts have no deadline, and keep to one thread.
    */
   public record Setup(
-      JobVersions versions, int shards, boolean ofRecounts, long bufferBytes, long roomBytes, Lanes lanes) {
+      JobVersions versions,
+      int shards,
+      boolean ofRecounts,
+      long bufferBytes,
+      long roomBytes,
+      Lanes lanes) {
 
     public int feeds() {
       return ofRecounts ? 2 * shards : shards;

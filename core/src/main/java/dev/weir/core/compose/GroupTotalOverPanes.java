@@ -122,7 +122,10 @@ final class GroupTotalOverPanes {
     for (int measure : columns.sums) {
       Bound sum = rows.bound(number, measure);
       table.sums.add(
-          first + measure, sum, answer.kindOf(number, sum), answer.armOfVariance(sum, spreads, measure));
+          first + measure,
+          sum,
+          answer.kindOf(number, sum),
+          answer.armOfVariance(sum, spreads, measure));
     }
     for (int i = 0; i < columns.ratios.size(); i++) {
       PaneColumns.Ratio ratio = columns.ratios.get(i);

@@ -12,6 +12,7 @@ import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -41,7 +42,8 @@ final class PaneSums {
   /** Add the place of its term's kind in {@link #KINDS}. */
   private static final int SINGLE = 5;
 
-  private static final Kind[] KINDS = Kind.values();
+  private static final List<Kind> KINDS =
+      List.of(Kind.EXACT, Kind.WORST_CASE, Kind.INDEPENDENT, Kind.SHARED, Kind.REPLICATED);
   private static final int FORM_BITS = 4;
   private static final int FORMS = 1 << FORM_BITS;
 
@@ -119,7 +121,7 @@ final class PaneSums {
   }
 
   private Kind kind(int sum) {
-    return isPlain(sum) ? Kind.EXACT : KINDS[form(sum) - SINGLE];
+    return isPlain(sum) ? Kind.EXACT : KINDS.get(form(sum) - SINGLE);
   }
 
   private double ofVariance(int sum) {
@@ -164,7 +166,8 @@ final class PaneSums {
     figures[place + LOW] = term.low();
     figures[place + HIGH] = term.high();
     figures[place + OF_VARIANCE] = ofVariance;
-    states[single] = place << FORM_BITS | (SINGLE + (term.isExact() ? Kind.EXACT : error).ordinal());
+    states[single] =
+        place << FORM_BITS | (SINGLE + KINDS.indexOf(term.isExact() ? Kind.EXACT : error));
   }
 
   /** Adds an exact term, which is NaN for a null. */
@@ -316,7 +319,7 @@ final class PaneSums {
         page(sum).wide.read(widened(sum), in);
       } else if (form >= SINGLE) {
         Bound term = new Bound(in.sparseReal(), in.sparseReal(), in.sparseReal());
-        addTerm(sum, term, KINDS[(int) form - SINGLE], in.sparseReal());
+        addTerm(sum, term, KINDS.get((int) form - SINGLE), in.sparseReal());
       }
       allowByChance(sum, in.sparseReal());
     }

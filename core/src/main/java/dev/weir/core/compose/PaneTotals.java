@@ -101,7 +101,8 @@ final class PaneTotals {
   }
 
   static long widestBytesOf(PaneColumns columns, long groups, long nameBytes) {
-    return bytesOf(columns, groups, nameBytes, groups * columns.measures() * InexactSums.WIDE_BYTES);
+    return bytesOf(
+        columns, groups, nameBytes, groups * columns.measures() * InexactSums.WIDE_BYTES);
   }
 
   private long bytesOfGroup(int number) {

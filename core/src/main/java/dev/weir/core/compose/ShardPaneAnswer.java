@@ -57,10 +57,7 @@ final class ShardPaneAnswer {
   }
 
   private ShardPaneAnswer(
-      PaneColumns columns,
-      Result result,
-      Result.Answer answer,
-      Spreads spreads) {
+      PaneColumns columns, Result result, Result.Answer answer, Spreads spreads) {
     this.spreads = spreads;
     this.columns = columns;
     this.answer = answer;
@@ -132,11 +129,13 @@ final class ShardPaneAnswer {
     GroupNames names = rows.names();
     int[] all = IntStream.range(0, rows.size()).toArray();
     int[] groups =
-        new GroupBatch(names, all, row -> columns.groupLength(names, row), spreads.groups::addAll).numbers;
+        new GroupBatch(names, all, row -> columns.groupLength(names, row), spreads.groups::addAll)
+            .numbers;
     spreads.sums = FlatArrays.reserve(spreads.sums, spreads.groups.size() * columns.measures());
     for (int row = 0; row < groups.length; row++) {
       for (int measure : columns.sums) {
-        spreads.sums[groups[row] * columns.measures() + measure] += spread(rows.bound(row, measure));
+        spreads.sums[groups[row] * columns.measures() + measure] +=
+            spread(rows.bound(row, measure));
       }
     }
   }
@@ -209,7 +208,8 @@ final class ShardPaneAnswer {
    */
   Kind kindOf(int row, Bound bound) {
     boolean onTarget = bound.estimate() == 0 || bound.isWithin(columns.query.target());
-    boolean troubled = hasWorstCase || rows.flags(row).reasons().contains(Result.Reason.INVALID_INPUT);
+    boolean troubled =
+        hasWorstCase || rows.flags(row).reasons().contains(Result.Reason.INVALID_INPUT);
     // Only one part of a breakdown is added over panes, and each pane has a draw of its own.
     return Kind.ofRow(columns.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
   }

@@ -67,8 +67,7 @@ record SliceRoom(long heldBytes, long filledBytes, int groups) {
     long rowBytes =
         (long) BYTES_PER_COLUMN * composition.columns().size()
             + (composition.top().isPresent() ? RANKED_ROW_BYTES : 0);
-    long fitting =
-        queryBytes / Math.max(rowBytes, PaneTotals.widestBytesOf(columns, 1, 0));
+    long fitting = queryBytes / Math.max(rowBytes, PaneTotals.widestBytesOf(columns, 1, 0));
     long bytes = columns.keepsLargest ? queryBytes : MOST_CHARGED_BYTES;
     return new SliceRoom(
         bytes, bytes, (int) Math.min(fitting, ROWS_PER_MS * timeMs(composition.windows())));

@@ -80,13 +80,16 @@ final class SliceTotals {
   void addRows(ShardPaneAnswer answer, BitSet rows) {
     GroupNames names = answer.rows().names();
     int[] all = rows.stream().toArray();
-    long widestBytes = PaneTotals.widestBytesOf(columns, 1, names.start(names.size()) / Math.max(1, names.size()));
+    long widestBytes =
+        PaneTotals.widestBytesOf(columns, 1, names.start(names.size()) / Math.max(1, names.size()));
     // It may be over its room while a pane is added, and by a little more within one step.
     int step = (int) Math.max(1, Math.min(room.groups(), room.filledBytes() / widestBytes) / 4);
     for (int from = 0; from < all.length; from += step) {
       int[] some = Arrays.copyOfRange(all, from, Math.min(all.length, from + step));
       int firstNew = groups.size();
-      var batch = new GroupBatch(names, some, row -> columns.groupLength(names, row), lookup(!hasDropped()));
+      var batch =
+          new GroupBatch(
+              names, some, row -> columns.groupLength(names, row), lookup(!hasDropped()));
       admit(batch, firstNew, row -> answer.shard(), (row, total) -> total.addRow(answer, row));
       forEachRefused(batch, row -> dropped.refuse(answer.rows().get(row).measures()));
       if (isOver(2 * room.filledBytes(), 2L * room.groups())) {
@@ -116,7 +119,9 @@ final class SliceTotals {
     void add(int row, GroupTotalOverPanes to);
   }
 
-  /** Adds rows to their groups. A group from {@code firstNew} on first gets its stand-in's total. */
+  /**
+   * Adds rows to their groups. A group from {@code firstNew} on first gets its stand-in's total.
+   */
   private void admit(GroupBatch batch, int firstNew, IntUnaryOperator shardOfRow, RowAdder adder) {
     groups.reserve(groups.size());
     if (hasDropped() && columns.keepsLargest) {

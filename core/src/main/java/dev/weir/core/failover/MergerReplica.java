@@ -25,9 +25,9 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
- * One of a shard's two mergers, which take turns at {@link Leadership}. Both replicas read
- * every partial, and draft every result that is not long. The leader publishes. The standby claims
- * the shard if the leader's heartbeats stop, or if a due window does not appear in the ledger. So a
+ * One of a shard's two mergers, which take turns at {@link Leadership}. Both replicas read every
+ * partial, and draft every result that is not long. The leader publishes. The standby claims the
+ * shard if the leader's heartbeats stop, or if a due window does not appear in the ledger. So a
  * takeover waits for no consumer group, and is as quick on a Kafka with stock settings.
  *
  * <p>One thread calls {@link #step} and {@link #failed}. The other methods are for any thread.
@@ -209,7 +209,8 @@ public final class MergerReplica {
       claim();
       return;
     }
-    boolean mayClaim = state() == STANDBY && !(leadership.yields(nowMs) && detector.mayHaveRival(nowMs));
+    boolean mayClaim =
+        state() == STANDBY && !(leadership.yields(nowMs) && detector.mayHaveRival(nowMs));
     if (mayClaim && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
       claim();
       return;
@@ -437,7 +438,8 @@ public final class MergerReplica {
       long windowMs = draft.result().windowMs();
       // It aborts to wait for missing input only once for each window, since writing may always be
       // this slow.
-      boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
+      boolean awaitsInput =
+          !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
       if (!awaitsInput && decide(draft).equals(transaction.decision())) {
         return true;
       }

@@ -1,6 +1,8 @@
 package dev.weir.core.failover;
 
-/** The states of a replica's {@link Leadership}, and the transitions that are allowed between them. */
+/**
+ * The states of a replica's {@link Leadership}, and the transitions that are allowed between them.
+ */
 public enum ReplicaState {
   /** It is reading the ledger, to learn which windows are published. */
   CATCHING_UP,

@@ -33,7 +33,8 @@ public final class ResultSender {
   private final ReadyBatchWriter out;
   private final ResultLayout layout;
   private final JsonRecordBuilder json = new JsonRecordBuilder();
-  private final IdentityHashMap<ProducerRecord<byte[], byte[]>, Written> prepared = new IdentityHashMap<>();
+  private final IdentityHashMap<ProducerRecord<byte[], byte[]>, Written> prepared =
+      new IdentityHashMap<>();
   private boolean followsLargeBlock;
 
   public ResultSender(ReadyBatchWriter out, ResultLayout layout) {
@@ -42,8 +43,8 @@ public final class ResultSender {
   }
 
   /**
-   * Writes the rows of those parts that are large blocks side by side, and holds their batches until
-   * {@link #send} is given the same parts. Nothing is published until then.
+   * Writes the rows of those parts that are large blocks side by side, and holds their batches
+   * until {@link #send} is given the same parts. Nothing is published until then.
    */
   public void prepare(List<ProducerRecord<byte[], byte[]>> parts, Lanes lanes) {
     var large =

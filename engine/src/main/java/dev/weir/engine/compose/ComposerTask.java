@@ -123,7 +123,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
             topics.ofRecounts(),
             HeapBudget.COMPOSERS_BUFFER_BYTES,
             context.heap().composerRoomBytes(),
- topics.ofRecounts() ? Lanes.ONE : ComposerThreads.ALL_CORES);
+            topics.ofRecounts() ? Lanes.ONE : ComposerThreads.ALL_CORES);
     log = new KafkaComposerLog(context, topics, recounting);
     replica = new ComposerReplica(setup, log, this, context.node().hashCode());
   }

@@ -362,7 +362,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
               : ResultParts.composed(job, window, state.marksLate(window));
       var outputs =
           records.stream()
-              .map(value -> new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, value))
+              .map(
+                  value ->
+                      new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, value))
               .toList();
       var closing = outputs.get(outputs.size() - 1);
       JobIdHeader.mark(closing, version.id()).headers().add(LEDGER_HEADER, state.toBytes());

@@ -39,9 +39,12 @@ class PreparedBlocksTest {
     List<ReadyBatch> batches = new ArrayList<>();
     var sender =
         new ResultSender(
-            new ReadyBatchWriter("none", List.of(), batches::add), new ResultLayout(true, true, "none"));
+            new ReadyBatchWriter("none", List.of(), batches::add),
+            new ResultLayout(true, true, "none"));
     var parts =
-        block().toArrow().stream().map(part -> new ProducerRecord<byte[], byte[]>("t", part)).toList();
+        block().toArrow().stream()
+            .map(part -> new ProducerRecord<byte[], byte[]>("t", part))
+            .toList();
     if (prepares) {
       sender.prepare(parts, ComposerThreads.ALL_CORES);
       assertThat(batches).isEmpty();

@@ -65,7 +65,9 @@ public final class ReadyBatchWriter {
           case "gzip" -> Compression.gzip().level(1).build();
           case "zstd" -> Compression.zstd().level(1).build();
           default -> Compression.of(codec).build();
-        }, onEveryRecord, receiver);
+        },
+        onEveryRecord,
+        receiver);
   }
 
   private ReadyBatchWriter(

@@ -3,11 +3,11 @@ package dev.weir.lab.bench;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
+import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.compose.JobVersions;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
@@ -80,7 +80,8 @@ final class ComposerCost {
         time("parse", () -> sent.stream().map(each -> each.pane(compiled).orElseThrow()).toList());
     for (ComposedWindow window : time("add", () -> composer.add(panes))) {
       var ledger = time("ledger", () -> ComposerLedger.of(0, List.of(window), any -> false));
-      List<byte[]> parts = time("blocks", () -> ResultParts.composed(compiled.job(), window, false));
+      List<byte[]> parts =
+          time("blocks", () -> ResultParts.composed(compiled.job(), window, false));
       time("JSON", () -> write(parts));
       report.append(" for ").append(window.answer().rows().size()).append(" rows ");
       report.append(window.answer().reasons()).append(ledger.notes().hashCode());

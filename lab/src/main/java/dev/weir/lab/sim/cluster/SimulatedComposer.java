@@ -143,7 +143,8 @@ final class SimulatedComposer implements ComposerLog, ComposerReplica.Observer {
   }
 
   @Override
-  public Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs) {
+  public Optional<List<PaneResult>> recount(
+      JobVersions.Version version, String query, long paneMs) {
     return Optional.empty();
   }
 
@@ -155,7 +156,9 @@ final class SimulatedComposer implements ComposerLog, ComposerReplica.Observer {
     readLedger(listener);
     for (int feed = 0; feed < positions.length; feed++) {
       List<byte[]> records = topics.feeds.get(feed);
-      if (!held[feed] && positions[feed] < records.size() && cluster.shard(feed).leader().isUp(nowMs())) {
+      if (!held[feed]
+          && positions[feed] < records.size()
+          && cluster.shard(feed).leader().isUp(nowMs())) {
         listener.pane(feed, positions[feed], records.get(positions[feed]++));
       }
     }

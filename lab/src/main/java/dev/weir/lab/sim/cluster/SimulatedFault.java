@@ -77,8 +77,7 @@ public enum SimulatedFault {
           trapPublisher(cluster, forMs);
       case PAUSE_ONCE_ASSIGNED -> {
         SimulatedNode joiner = visit(cluster, node.machine(), forMs + TRAP_MS);
-        joiner.trap(
-            Moment.ASSIGNED, () -> joiner.pausedUntilMs = cluster.nowMs() + forMs);
+        joiner.trap(Moment.ASSIGNED, () -> joiner.pausedUntilMs = cluster.nowMs() + forMs);
       }
       case DELAY_AND_LOSS -> {
         node.delayMs = random.nextLong(20, 300);

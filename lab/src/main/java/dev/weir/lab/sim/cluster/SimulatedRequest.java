@@ -20,7 +20,11 @@ final class SimulatedRequest implements FencedLog.Reply {
   private boolean isAnswered;
 
   SimulatedRequest(
-      SimulatedCluster cluster, SimulatedNode node, long sentMs, long roundTripMs, LongSupplier effect) {
+      SimulatedCluster cluster,
+      SimulatedNode node,
+      long sentMs,
+      long roundTripMs,
+      LongSupplier effect) {
     this.cluster = cluster;
     this.node = node;
     this.roundTripMs = roundTripMs;

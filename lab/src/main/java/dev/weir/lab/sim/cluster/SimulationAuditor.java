@@ -103,11 +103,13 @@ public final class SimulationAuditor {
     markIf(result.eventsUnopened() > 0, ExercisedEdgeCase.RESULT_WITH_BLOCKS_SHED);
   }
 
-  void received(List<ComposedWindow> windows, ComposerLedger ledger, long appendedMs, long visibleMs) {
+  void received(
+      List<ComposedWindow> windows, ComposerLedger ledger, long appendedMs, long visibleMs) {
     transactions++;
     for (ComposedWindow window : windows) {
       for (byte[] json : ResultJson.composed(job, window, ledger.marksLate(window))) {
-        audit.add(new ResultWithCommitTime(parser.parse(json), transactions, appendedMs, visibleMs));
+        audit.add(
+            new ResultWithCommitTime(parser.parse(json), transactions, appendedMs, visibleMs));
       }
     }
   }

@@ -29,7 +29,9 @@ public final class FaultStudy extends Study {
   @Override
   void run() {
     List<SeededFaultRun> runs =
-        inParallel(LongStream.range(seed(), seed() + count).boxed().toList(), seed -> SeededFaultRun.of(seed, composes));
+        inParallel(
+            LongStream.range(seed(), seed() + count).boxed().toList(),
+            seed -> SeededFaultRun.of(seed, composes));
     MarkdownTable table = new MarkdownTable(List.of("fault or effect", "times"));
     for (SimulatedFault fault : SimulatedFault.values()) {
       long times =
@@ -63,7 +65,10 @@ public final class FaultStudy extends Study {
           run.failures().isEmpty(),
           "%s%n  %s%n  To see it again: ./weir simulate faults --runs 1 --seed %d%s"
               .formatted(
-                  String.join(" ", run.failures()), String.join("; ", run.story()), run.seed(), composes ? " --composed" : ""));
+                  String.join(" ", run.failures()),
+                  String.join("; ", run.story()),
+                  run.seed(),
+                  composes ? " --composed" : ""));
     }
   }
 }
