@@ -8,12 +8,12 @@ import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.OlderTables;
 import dev.weir.gateway.table.PageSpace;
 import dev.weir.gateway.table.TableMerge;
-import dev.weir.gateway.table.TableWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * Sums by group over some windows that are all of one certainty, and unless they are exact, of one
@@ -130,64 +130,83 @@ final class Rollup implements ShardContribution {
         hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY);
   }
 
-  private TableMerge mergeOf(RowSelection selection) {
-    TableMerge merge = new TableMerge();
-    unmerged.forEach(term -> merge.add(term.table(), selection.rowsOf(term.table())));
-    return merge;
+  private List<TableMerge.Source> sourcesIn(TableMerge merge, RowSelection selection) {
+    return unmerged.stream()
+        .map(term -> merge.add(term.table(), selection.rowsOf(term.table())))
+        .toList();
   }
 
   private ColumnarTable mergeSums(RowSelection selection, PageSpace space) {
-    List<UnlistedAllowance> unlisted = unmerged.stream().map(ShardContribution::unlisted).toList();
-    boolean listsAll = heading.unlisted.isNone();
-    double[] sums = rules.zero();
-    double[] peaks = rules.noCeilings();
-    double[] cells = new double[width()];
-    TableWriter out = new TableWriter(rules.groupFields(), cells.length, space);
-    for (TableMerge merge = mergeOf(selection); merge.next(); ) {
-      Arrays.fill(sums, 0);
-      Arrays.fill(peaks, 0);
-      for (int term = 0; term < unmerged.size(); term++) {
-        int row = merge.rowIn(term);
-        if (row != TableMerge.ABSENT) {
-          unmerged.get(term).addRow(sums, peaks, row);
-        }
-      }
-      System.arraycopy(sums, 0, cells, 0, sums.length);
-      System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
-      if (!listsAll) {
-        besideOf(merge, unlisted).copyTo(cells, besideColumn);
-      }
-      out.add(merge.name(), cells);
-    }
-    return out.finish();
+    TableMerge merge = new TableMerge(rules.groupFields(), width(), space);
+    List<TableMerge.Source> sources = sourcesIn(merge, selection);
+    return merge.run(
+        () -> {
+          for (int term = 0; term < unmerged.size(); term++) {
+            addRows(unmerged.get(term), sources.get(term));
+          }
+          if (!heading.unlisted.isNone()) {
+            putBeside(merge, sources);
+          }
+        });
   }
 
-  private UnlistedAllowance besideOf(TableMerge merge, List<UnlistedAllowance> unlisted) {
-    UnlistedAllowance beside = rules.noneUnlisted();
-    for (int term = 0; term < unmerged.size(); term++) {
-      int row = merge.rowIn(term);
-      beside =
-          beside.plus(
-              row == TableMerge.ABSENT
-                  ? unlisted.get(term)
-                  : unmerged.get(term).unlistedBeside(row));
+  /** Another rollup has the same columns as this one, where a window's must be worked out. */
+  private void addRows(ShardContribution term, TableMerge.Source rows) {
+    if (term instanceof Rollup) {
+      rows.combine(0, peaksColumn, TableMerge.Combine.ADD);
+      rows.combine(peaksColumn, besideColumn, TableMerge.Combine.RAISE);
+      return;
     }
-    return beside;
+    double[] cells = new double[besideColumn];
+    double[] peaks = rules.noCeilings();
+    rows.combine(
+        row -> {
+          Arrays.fill(cells, 0);
+          Arrays.fill(peaks, 0);
+          term.addRow(cells, peaks, row);
+          System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
+          return cells;
+        },
+        peaksColumn);
+  }
+
+  private void putBeside(TableMerge merge, List<TableMerge.Source> sources) {
+    UnlistedAllowance[] beside = new UnlistedAllowance[merge.size()];
+    Arrays.fill(beside, rules.noneUnlisted());
+    for (int index = 0; index < unmerged.size(); index++) {
+      ShardContribution term = unmerged.get(index);
+      UnlistedAllowance all = term.unlisted();
+      int[] rows = sources.get(index).rowsByPlace();
+      Arrays.setAll(
+          beside,
+          at -> beside[at].plus(rows[at] == TableMerge.ABSENT ? all : term.unlistedBeside(rows[at])));
+    }
+    double[] cells = new double[heading.unlisted.width()];
+    for (int place = 0; place < beside.length; place++) {
+      Arrays.fill(cells, 0);
+      beside[place].copyTo(cells, 0);
+      for (int cell = 0; cell < cells.length; cell++) {
+        merge.column(besideColumn + cell)[place] = cells[cell];
+      }
+    }
   }
 
   private ColumnarTable mergeReplicates(RowSelection selection, PageSpace space) {
     double[] sums = Replicates.zero(rules.slots());
-    TableWriter out = new TableWriter(rules.groupFields(), sums.length, space);
-    for (TableMerge merge = mergeOf(selection); merge.next(); ) {
-      Arrays.fill(sums, 0);
-      for (int term = 0; term < unmerged.size(); term++) {
-        if (merge.rowIn(term) != TableMerge.ABSENT) {
-          unmerged.get(term).addReplicates(sums, merge.rowIn(term));
-        }
-      }
-      out.add(merge.name(), sums);
-    }
-    return out.finish();
+    TableMerge merge = new TableMerge(rules.groupFields(), sums.length, space);
+    List<TableMerge.Source> sources = sourcesIn(merge, selection);
+    return merge.run(
+        () -> {
+          for (int index = 0; index < unmerged.size(); index++) {
+            ShardContribution term = unmerged.get(index);
+            IntFunction<double[]> ofRow =
+                row -> {
+                  Arrays.fill(sums, 0);
+                  return term.addReplicates(sums, row);
+                };
+            sources.get(index).combine(ofRow, sums.length);
+          }
+        });
   }
 
   private int width() {

@@ -45,7 +45,7 @@ final class Page {
       forms[column] = bytes.get(placeOfForm(column));
       places[column] = bytes.getInt(placeOfForm(column) + 1);
     }
-    occupied = IntStream.range(0, width).filter(c -> forms[c] != 0 || get(0, c) != 0).toArray();
+    occupied = IntStream.range(0, width).filter(column -> !isZero(column)).toArray();
     namePlaces = placeOfForm(width);
   }
 
@@ -56,10 +56,12 @@ final class Page {
   /**
    * The bytes of a page with a row for each name.
    *
-   * @param columns null where every row has the value that the first has
+   * @param all null where a column is all 0
    */
-  static byte[] pack(GroupNames names, double[] firstRow, double[][] columns) {
+  static byte[] pack(GroupNames names, double[][] all) {
     int rows = names.size();
+    double[][] columns = new double[all.length][];
+    Arrays.setAll(columns, c -> all[c] == null || isConstant(all[c], rows) ? null : all[c]);
     int firstName = placeOfForm(columns.length) + Integer.BYTES * (rows + 1);
     byte[] forms = new byte[columns.length];
     int[] places = new int[columns.length];
@@ -80,12 +82,16 @@ final class Page {
     out.put(names.buffer(), 0, names.start(rows));
     for (int column = 0; column < columns.length; column++) {
       if (columns[column] == null) {
-        out.position(places[column]).putDouble(firstRow[column]);
+        out.position(places[column]).putDouble(all[column] == null ? 0 : all[column][0]);
       } else if (places[column] >= out.position()) {
         put(out.position(places[column]), columns[column], rows, forms[column]);
       }
     }
     return out.array();
+  }
+
+  private static boolean isConstant(double[] values, int rows) {
+    return Arrays.equals(values, 0, rows - 1, values, 1, rows);
   }
 
   private static int firstEqualTo(int column, double[][] columns, int rows) {
@@ -114,14 +120,16 @@ final class Page {
   }
 
   private static void put(ByteBuffer out, double[] values, int rows, int form) {
+    int first = out.position();
     for (int row = 0; row < rows; row++) {
       switch (form) {
-        case Byte.BYTES -> out.put((byte) values[row]);
-        case Short.BYTES -> out.putShort((short) values[row]);
-        case Integer.BYTES -> out.putInt((int) values[row]);
-        default -> out.putDouble(values[row]);
+        case Byte.BYTES -> out.put(first + row, (byte) values[row]);
+        case Short.BYTES -> out.putShort(first + Short.BYTES * row, (short) values[row]);
+        case Integer.BYTES -> out.putInt(first + Integer.BYTES * row, (int) values[row]);
+        default -> out.putDouble(first + Double.BYTES * row, values[row]);
       }
     }
+    out.position(first + form * rows);
   }
 
   /** Throws unless every place is inside the page, as it may not be in one that was saved. */
@@ -159,6 +167,21 @@ final class Page {
       case Integer.BYTES -> bytes.getInt(at);
       default -> bytes.getDouble(at);
     };
+  }
+
+  boolean isZero(int column) {
+    return forms[column] == 0 && get(0, column) == 0;
+  }
+
+  /** Reads a column for a stretch of a list of its table's rows, into the same stretch of values. */
+  void read(int column, int[] tableRows, int from, int to, double[] values) {
+    if (forms[column] == 0) {
+      Arrays.fill(values, from, to, get(0, column));
+      return;
+    }
+    for (int at = from; at < to; at++) {
+      values[at] = get(tableRows[at] & (ROWS - 1), column);
+    }
   }
 
   void addTo(double[] sums, int row) {

@@ -1,92 +1,213 @@
 package dev.weir.gateway.table;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * Walks through the names of several tables in order, and says which row of each has the name. It
- * looks at every table for every name, which beats a heap when most tables have most names.
+ * Makes one table of the rows of several, a batch of names at a time. Each name of a batch gets a
+ * <em>place</em>, and each source then puts its numbers in those places. Reading one column of one
+ * table at a time is what makes that fast: see journal/gateway-store.md.
  */
 public final class TableMerge {
 
   public static final int ABSENT = -1;
 
-  /** Its name's first two words are at hand, since they nearly always decide. */
-  private static final class Cursor {
-    final ColumnarTable table;
-    final PrimitiveIterator.OfInt rows;
-    int row;
-    long first;
-    long second;
-    int length;
+  private static final int MOST_NAMES_PER_BATCH = 32_768;
+  private static final int MOST_ROWS_PER_SOURCE = 2048;
 
-    /** The last round in which it was found to have the least name so far. */
-    long round = -1;
+  /** What a source's number does to the one that is in its place. */
+  public enum Combine {
+    ADD,
+    RAISE,
+    REPLACE
+  }
 
-    Cursor(ColumnarTable table, PrimitiveIterator.OfInt rows) {
+  /** Some rows of one table. Its methods are about those of the current batch. */
+  public final class Source {
+    private final ColumnarTable table;
+    private final PrimitiveIterator.OfInt unread;
+    private final NameWords ahead = new NameWords();
+
+    /** Of the first {@link #taken} rows of those ahead, which are in the batch. */
+    private int[] places = {};
+
+    private int taken;
+
+    private Source(ColumnarTable table, IntStream rows) {
       this.table = table;
-      this.rows = rows;
-      advance();
+      unread = rows.iterator();
     }
 
-    void advance() {
-      row = rows.hasNext() ? rows.nextInt() : ABSENT;
-      if (row != ABSENT) {
-        first = word(0);
-        second = word(1);
-        length = table.pageOf(row).nameLength(row % Page.ROWS);
+    private void readAhead(int most) {
+      ahead.dropFirst(taken);
+      while (ahead.size() < most && unread.hasNext()) {
+        ahead.add(table, unread.nextInt());
+      }
+      places = places.length < ahead.size() ? new int[ahead.size()] : places;
+    }
+
+    /** Puts some of its table's columns into the same columns of the batch. */
+    public void combine(int fromColumn, int toColumn, Combine how) {
+      int[] rows = ahead.rows();
+      for (int from = 0, to = 0; from < taken; from = to) {
+        while (to < taken && rows[to] / Page.ROWS == rows[from] / Page.ROWS) {
+          to++;
+        }
+        Page page = table.pageOf(rows[from]);
+        for (int column = fromColumn; column < toColumn; column++) {
+          if (!page.isZero(column) || (how != Combine.ADD && columns[column] != null)) {
+            page.read(column, rows, from, to, values);
+            combine(column(column), from, to, how);
+          }
+        }
       }
     }
 
-    long word(int index) {
-      return table.pageOf(row).nameWord(row % Page.ROWS, index);
+    private void combine(double[] cells, int from, int to, Combine how) {
+      for (int at = from; at < to; at++) {
+        double old = cells[places[at]];
+        cells[places[at]] =
+            how == Combine.ADD
+                ? old + values[at]
+                : how == Combine.REPLACE || values[at] > old ? values[at] : old;
+      }
     }
 
-    int compareWith(Cursor other) {
-      int order = Long.compareUnsigned(first, other.first);
-      order = order != 0 ? order : Long.compareUnsigned(second, other.second);
-      for (int i = 2; order == 0 && Long.BYTES * i < Math.max(length, other.length); i++) {
-        order = Long.compareUnsigned(word(i), other.word(i));
+    /**
+     * The same for numbers that must be worked out from each row. It adds those before a column,
+     * and raises the others.
+     */
+    public void combine(IntFunction<double[]> cellsOfRow, int firstRaised) {
+      for (int at = 0; at < taken; at++) {
+        double[] more = cellsOfRow.apply(ahead.rows()[at]);
+        for (int column = 0; column < more.length; column++) {
+          if (more[column] != 0) {
+            double[] cells = column(column);
+            double old = cells[places[at]];
+            cells[places[at]] =
+                column < firstRaised ? old + more[column] : more[column] > old ? more[column] : old;
+          }
+        }
       }
-      return order;
+    }
+
+    /** For each place, its row or {@link #ABSENT}. */
+    public int[] rowsByPlace() {
+      int[] rows = new int[size()];
+      Arrays.fill(rows, ABSENT);
+      for (int at = 0; at < taken; at++) {
+        rows[places[at]] = ahead.rows()[at];
+      }
+      return rows;
     }
   }
 
-  private Cursor[] cursors = {};
-  private Cursor least;
-  private long round;
+  private final List<Source> sources = new ArrayList<>();
+  private final TableWriter out;
 
-  /** Adds some rows of a table, in rising order, as the next source. */
-  public void add(ColumnarTable table, IntStream rows) {
-    cursors = Arrays.copyOf(cursors, cursors.length + 1);
-    cursors[cursors.length - 1] = new Cursor(table, rows.iterator());
+  /** By place. */
+  private final NameWords names = new NameWords();
+
+  /** By column and place. Null while a column has had nothing but 0. */
+  private final double[][] columns;
+
+  // The places in the order of their names, and room to put them in a new order.
+  private int[] order = {};
+  private int[] nextOrder = {};
+
+  private double[] values = {};
+
+  public TableMerge(int fields, int width, PageSpace space) {
+    out = new TableWriter(fields, width, space);
+    columns = new double[width][];
   }
 
-  /** Moves to the next name, and says whether there is one. */
-  public boolean next() {
-    long last = round;
-    least = null;
-    for (Cursor cursor : cursors) {
-      if (cursor.round == last) {
-        cursor.advance();
+  /** Takes some rows of a table, in rising order. */
+  public Source add(ColumnarTable table, IntStream rows) {
+    Source source = new Source(table, rows);
+    sources.add(source);
+    return source;
+  }
+
+  /** Calls {@code fillBatch} for each batch, whose numbers are all 0 at first. */
+  public ColumnarTable run(Runnable fillBatch) {
+    while (nextBatch()) {
+      fillBatch.run();
+      out.add(names, order, columns);
+      for (double[] cells : columns) {
+        if (cells != null) {
+          Arrays.fill(cells, 0, size(), 0);
+        }
       }
-      int order = cursor.row == ABSENT ? 1 : least == null ? -1 : cursor.compareWith(least);
-      if (order < 0) {
-        least = cursor;
-        round++;
-      }
-      cursor.round = order <= 0 ? round : -1;
     }
-    return least != null;
+    return out.finish();
   }
 
-  public byte[] name() {
-    return least.table.name(least.row);
+  /** The places of the batch. */
+  public int size() {
+    return names.size();
   }
 
-  /** The row of a source that has the name, or {@link #ABSENT}. */
-  public int rowIn(int source) {
-    return cursors[source].round == round ? cursors[source].row : ABSENT;
+  /** One column of the batch, by place. */
+  public double[] column(int column) {
+    if (columns[column] == null) {
+      columns[column] = new double[order.length];
+    }
+    return columns[column];
+  }
+
+  /** A batch ends at the least name after which some source has rows that it has not read. */
+  private boolean nextBatch() {
+    int most = Math.min(MOST_ROWS_PER_SOURCE, 1 + MOST_NAMES_PER_BATCH / (1 + sources.size()));
+    NameWords end = null;
+    int rows = 0;
+    for (Source source : sources) {
+      source.readAhead(most);
+      rows += source.ahead.size();
+      values = values.length < source.ahead.size() ? new double[source.ahead.size()] : values;
+      if (source.unread.hasNext()
+          && (end == null || source.ahead.compare(most - 1, end, most - 1) < 0)) {
+        end = source.ahead;
+      }
+    }
+    if (order.length < rows) {
+      order = new int[rows];
+      nextOrder = new int[rows];
+      Arrays.setAll(columns, column -> null);
+    }
+    names.dropFirst(names.size());
+    for (Source source : sources) {
+      source.taken = source.ahead.size();
+      while (end != null
+          && source.taken > 0
+          && source.ahead.compare(source.taken - 1, end, most - 1) > 0) {
+        source.taken--;
+      }
+      place(source);
+    }
+    return rows > 0;
+  }
+
+  /** Merges a source's names with those so far. */
+  private void place(Source source) {
+    int known = names.size();
+    int old = 0;
+    int count = 0;
+    for (int at = 0; at < source.taken; at++) {
+      int sign = 1;
+      while (old < known && (sign = names.compare(order[old], source.ahead, at)) < 0) {
+        nextOrder[count++] = order[old++];
+      }
+      source.places[at] = sign == 0 ? order[old++] : names.add(source.ahead, at);
+      nextOrder[count++] = source.places[at];
+    }
+    System.arraycopy(order, old, nextOrder, count, known - old);
+    int[] spare = order;
+    order = nextOrder;
+    nextOrder = spare;
   }
 }

@@ -85,20 +85,11 @@ public final class TableSorter {
 
   /** Takes the tables out of their list. */
   private ColumnarTable mergeInto(PageSpace space, List<ColumnarTable> tables) {
-    TableMerge merge = new TableMerge();
-    tables.forEach(table -> merge.add(table, IntStream.range(0, table.size())));
-    TableWriter out = new TableWriter(fields, width, space);
-    double[] cells = new double[width];
-    while (merge.next()) {
-      int source = tables.size() - 1;
-      while (merge.rowIn(source) == TableMerge.ABSENT) {
-        source--;
-      }
-      Arrays.fill(cells, 0);
-      tables.get(source).addTo(cells, merge.rowIn(source));
-      out.add(merge.name(), cells);
-    }
+    TableMerge merge = new TableMerge(fields, width, space);
+    List<TableMerge.Source> sources =
+        tables.stream().map(table -> merge.add(table, IntStream.range(0, table.size()))).toList();
     tables.clear();
-    return out.finish();
+    return merge.run(
+        () -> sources.forEach(source -> source.combine(0, width, TableMerge.Combine.REPLACE)));
   }
 }

@@ -12,50 +12,77 @@ public final class TableWriter {
   private final PageSpace space;
   private final List<Page> pages = new ArrayList<>();
   private final GroupNames names = new GroupNames();
-  private final double[] firstRow;
 
-  /** Null while every row of the page has the value that its first has. */
+  /** Null while a column has had nothing but 0. */
   private final double[][] columns;
 
-  private int capacity = 16;
+  private int capacity = 8;
 
   public TableWriter(int fields, int width, PageSpace space) {
     this.fields = fields;
     this.space = space;
-    firstRow = new double[width];
     columns = new double[width][];
   }
 
   public void add(byte[] name, double[] cells) {
+    int row = addName(name);
+    for (int column = 0; column < columns.length; column++) {
+      if (columns[column] != null || Double.doubleToRawLongBits(cells[column]) != 0) {
+        column(column)[row] = cells[column];
+      }
+    }
+    endPageIfFull();
+  }
+
+  /** Adds all of a batch, whose columns are null if they are 0, in some order of its places. */
+  void add(NameWords batch, int[] order, double[][] cells) {
+    for (int from = 0; from < batch.size(); ) {
+      int firstRow = names.size();
+      int count = Math.min(batch.size() - from, Page.ROWS - firstRow);
+      for (int nth = 0; nth < count; nth++) {
+        addName(batch.name(order[from + nth]));
+      }
+      for (int column = 0; column < columns.length; column++) {
+        double[] source = cells[column];
+        if (source != null) {
+          double[] target = column(column);
+          for (int nth = 0; nth < count; nth++) {
+            target[firstRow + nth] = source[order[from + nth]];
+          }
+        } else if (columns[column] != null) {
+          Arrays.fill(columns[column], firstRow, firstRow + count, 0);
+        }
+      }
+      from += count;
+      endPageIfFull();
+    }
+  }
+
+  private int addName(byte[] name) {
     int row = names.add(name, 0, name.length);
-    if (row == 0) {
-      System.arraycopy(cells, 0, firstRow, 0, firstRow.length);
-    } else if (row == capacity) {
+    if (row == capacity) {
       capacity *= 2;
       Arrays.setAll(columns, c -> columns[c] == null ? null : Arrays.copyOf(columns[c], capacity));
     }
-    for (int column = 0; column < columns.length; column++) {
-      if (columns[column] == null && !areSame(cells[column], firstRow[column])) {
-        columns[column] = new double[capacity];
-        Arrays.fill(columns[column], 0, row, firstRow[column]);
-      }
-      if (columns[column] != null) {
-        columns[column][row] = cells[column];
-      }
+    return row;
+  }
+
+  private double[] column(int column) {
+    if (columns[column] == null) {
+      columns[column] = new double[capacity];
     }
+    return columns[column];
+  }
+
+  private void endPageIfFull() {
     if (names.size() == Page.ROWS) {
       endPage();
     }
   }
 
-  private static boolean areSame(double one, double other) {
-    return Double.doubleToRawLongBits(one) == Double.doubleToRawLongBits(other);
-  }
-
   private void endPage() {
-    pages.add(new Page(space.keep(Page.pack(names, firstRow, columns)), columns.length));
+    pages.add(new Page(space.keep(Page.pack(names, columns)), columns.length));
     names.clear();
-    Arrays.fill(columns, null);
   }
 
   public ColumnarTable finish() {

@@ -106,7 +106,7 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
 
   /** Gives the number of wrong answers. */
   private int time(GatewayProcess gateway, LongHistory history, long launchedNs) throws Exception {
-    var clients = new PacedTotalsClients(gateway.port(), groups / LongHistory.REGIONS, history);
+    var clients = new PacedTotalsClients(gateway.port(), groups / LongHistory.REGIONS, history, text -> say("Wrong: %s", text));
     // A zone in which the day is nearly over, so that today is as long as it gets.
     int hours = Math.floorMod(22 - (int) (publishedToMs / 3_600_000 % 24) + 12, 24) - 12;
     String today = "last=today&tz=" + ZoneOffset.ofHours(hours).getId().replace("+", "%2B");
@@ -134,6 +134,7 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
       clients.run(ranges, 50, 30); // Long ranges are merged once they have been asked about.
       for (int round = 0; round < rounds && !publishing.isDone(); round++) {
         say("Totals: %s", DeliveryChecker.percentilesOf(clients.run(ranges, reads, 30)));
+        say("So far %d wrong, and refused: %s", clients.wrong(), clients.refusals());
         timeTopTen(gateway, clients, today);
       }
       say("%d streams are open, and got %d windows", streams.listening(), delivered.get());
@@ -146,7 +147,6 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
         .lines()
         .filter(line -> line.matches("weir_gateway_\\w+_bytes .*"))
         .forEach(line -> say("%s", line));
-    say("Refused: %s", clients.refusals());
     return clients.wrong();
   }
 

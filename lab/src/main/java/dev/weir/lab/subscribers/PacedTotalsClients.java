@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,17 +30,22 @@ import java.util.regex.Pattern;
 final class PacedTotalsClients {
 
   private static final int CONNECTIONS = 16;
+  private static final int MOST_SHOWN = 5;
   private static final Pattern TOTAL = Pattern.compile("\"from\":(\\d+),\"to\":(\\d+),");
-
   private static final Pattern ERROR = Pattern.compile("\"error\":\"(\\w+)");
+  private static final Pattern HEAD =
+      Pattern.compile("Content-Length: (\\d+)\r\n.*?(?<=\r\n)\r\n", Pattern.DOTALL);
 
   private final int port;
   private final int campaigns;
   private final LongHistory truth;
+  private final Consumer<String> onWrong;
   private final AtomicInteger wrong = new AtomicInteger();
   private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
 
-  PacedTotalsClients(int port, int campaigns, LongHistory truth) {
+  /** The first few wrong answers are passed on whole, as they come. */
+  PacedTotalsClients(int port, int campaigns, LongHistory truth, Consumer<String> onWrong) {
+    this.onWrong = onWrong;
     this.port = port;
     this.campaigns = campaigns;
     this.truth = truth;
@@ -99,17 +105,20 @@ final class PacedTotalsClients {
     return delaysMs;
   }
 
-  /** An answer this short has a length and no chunks, and so ends with its JSON. */
+  /** An answer this short has a length and no chunks. */
   private static String readAnswer(InputStream in, byte[] buffer) throws IOException {
-    int length = 0;
-    do {
+    for (int length = 0; ; ) {
       int more = in.read(buffer, length, buffer.length - length);
       if (more <= 0) {
         throw new IOException("The gateway hung up");
       }
       length += more;
-    } while (buffer[length - 1] != '}');
-    return new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
+      String answer = new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
+      Matcher head = HEAD.matcher(answer);
+      if (head.find() && length == head.end() + Integer.parseInt(head.group(1))) {
+        return answer;
+      }
+    }
   }
 
   void check(int campaign, String answer) {
@@ -123,8 +132,8 @@ final class PacedTotalsClients {
       Matcher error = ERROR.matcher(answer);
       if (error.find()) {
         refusals.merge(error.group(1), 1, Integer::sum);
-      } else {
-        wrong.incrementAndGet();
+      } else if (wrong.incrementAndGet() <= MOST_SHOWN) {
+        onWrong.accept(LongHistory.campaign(campaign) + " spent " + spend + ", but got " + answer);
       }
     }
   }
