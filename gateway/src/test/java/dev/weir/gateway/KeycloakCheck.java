@@ -55,7 +55,7 @@ class KeycloakCheck {
       provider.awaitReady();
       String realm = Files.readString(Path.of("../lab/integrations/keycloak-realm.json"));
       provider.admin("POST", "", realm.replace("DASHBOARD", dashboard.toString()));
-      browser = DashboardIT.launch(folder);
+      browser = BrowserFixture.launch(folder);
       try {
         signIn(dashboard);
         outliveTokens();

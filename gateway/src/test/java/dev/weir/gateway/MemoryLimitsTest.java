@@ -81,9 +81,12 @@ class MemoryLimitsTest {
     assertThat(
             served.get(PACING + "totals?last=1h", everyone).json().at("/rows/0/pace/spend").asInt())
         .isEqualTo(15_000);
-    assertThat(summary(everyone)).contains("more groups than");
+    assertThat(summary(everyone)).contains("\"groups\":15000,", "\"pick_seen\":true");
     assertThat(summary(bearer("manager", Map.of("campaign_id", Set.of("c1")))))
         .contains("\"groups\":1,");
+    publish(5, 10_000, nth -> "c" + nth);
+    assertThat(served.get(PACING + "cumulative?last=1h", everyone).text())
+        .contains("more groups than");
   }
 
   @Test

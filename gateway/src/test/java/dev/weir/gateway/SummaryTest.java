@@ -11,10 +11,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A dashboard's running totals are kept apart from the store's, and must agree with them. */
+/** A dashboard's summaries must agree with the API's totals. */
 class SummaryTest {
 
   private final Log log = new Log(1);
@@ -62,6 +63,8 @@ class SummaryTest {
         assertThat(summary.get("estimated_windows")).isEqualTo(totals.get("estimated_windows"));
         assertThat(summary.at("/total/measures"))
             .isEqualTo(totals(summary, "&campaign_id=c1").at("/rows/0/measures"));
+        assertThat(summary.get("parts"))
+            .isEqualTo(totals(summary, "&campaign_id=c1&by=region").get("rows"));
         assertThat(nobody.get("total"))
             .isEqualTo(totals(nobody, "&campaign_id=nobody").at("/rows/0"));
       }
@@ -105,9 +108,27 @@ class SummaryTest {
   }
 
   @Test
+  void aRangeThatHasEndedStaysPutAndTakesInItsRecounts() throws Exception {
+    IntStream.range(0, 4).forEach(this::publish);
+    String range = "&from=" + (START + WINDOW) + "&to=" + (START + 2 * WINDOW);
+    try (var stream = served.follow("dashboard?pick=c1" + range)) {
+      stream.next();
+      assertThat(stream.next().data().at("/leaders/0/measures/spend/high").asInt()).isEqualTo(4096);
+
+      served.recount(log.window(1, 0).row("c1", "east", 1030).row("c2", "east", 5).recount());
+      publish(4);
+
+      stream.next();
+      JsonNode summary = stream.next().data();
+      assertThat(summary.get("to").asLong()).isEqualTo(START + 2 * WINDOW);
+      assertThat(summary.at("/leaders/0/measures/spend/high").asInt()).isEqualTo(1030);
+    }
+  }
+
+  @Test
   void refusesAViewThatItCannotFollow() throws Exception {
     for (String view :
-        new String[] {"", "pick=c1&last=soon", "pick=c1&from=1", "pick=c1&region=a"}) {
+        new String[] {"", "pick=c1&last=soon", "pick=c1&from=2&to=1", "pick=c1&region=a"}) {
       assertThat(served.get(PACING + "dashboard?" + view).error()).isEqualTo("400 bad_request");
     }
   }

@@ -85,10 +85,11 @@ public final class TroubleDetector {
             (query, lately) -> lately.trouble(query, job.tolerance()).ifPresent(troubles::add));
     boolean explained = troubles.stream().anyMatch(TroubleDetector::explainsResults);
     if (evidence.current()) {
-      checkResults(
-          explained
-              ? "This follows from the trouble above."
-              : "Look at where the window's time went, and at the nodes' recent errors.");
+      troubles.addAll(
+          ofResults(
+              explained
+                  ? "This follows from the trouble above."
+                  : "Look at where the window's time went, and at the nodes' recent errors."));
     }
     troubles.sort(
         Comparator.comparing((Trouble each) -> !explainsResults(each))
@@ -333,17 +334,34 @@ public final class TroubleDetector {
           " Partition %d has %s of the input, and only one core can read it."
               .formatted(input.busiestPartition(), percent(input.busiestShare())));
     }
-    boolean alone = troubles.stream().noneMatch(TroubleDetector::explainsResults);
+    double capacity = live.stream().mapToDouble(node -> node.status().exactCapacity()).sum();
+    boolean isCalm = !hasAlarm() && ofResults("").isEmpty();
+    String headline =
+        !sampling
+            ? "The latest window was sampled"
+            : isCalm && rate > capacity / 2
+                ? "Overloaded, and sampling as designed"
+                : "Sampling to stay on time";
+    if (sampling && rate <= capacity / 2) {
+      detail.append(
+          " That is within their usual capacity, so they are catching up, still compiling, or short of CPU.");
+    }
     add(
         Cause.OVERLOAD,
         Severity.NOTICE,
         "",
-        alone ? "Overloaded, and sampling as designed" : "Sampling to stay on time",
+        headline,
         detail.toString(),
-        (job.recounts() == Job.Recounts.OFF
-                ? "Nothing now: the bounds allow for it."
-                : "Nothing now: the bounds allow for it, and recounts follow when there is CPU to spare.")
+        (isCalm ? "Nothing now: the bounds allow for it" : "The bounds allow for it")
+            + (job.recounts() == Job.Recounts.OFF
+                ? "."
+                : ", and recounts follow when there is CPU to spare.")
             + " If it lasts, or the bounds are too wide, add readers.");
+  }
+
+  private boolean hasAlarm() {
+    return troubles.stream()
+        .anyMatch(trouble -> trouble.severity() == Severity.ALARM || explainsResults(trouble));
   }
 
   private double eventsPerSecond(WindowHealth window) {
@@ -352,39 +370,53 @@ public final class TroubleDetector {
     return 1e3 * (double) window.events() / (double) (window.windowEnd() - startMs);
   }
 
-  private void checkResults(String advice) {
+  private List<Trouble> ofResults(String advice) {
+    List<Trouble> found = new ArrayList<>();
     Optional<WindowHealth> latest = latest();
     Optional<String> overdue = OverdueResults.describe(job, evidence);
     if (overdue.isPresent()) {
-      addResults("Results are overdue", overdue.get() + " Totals say that they are stale.", advice);
+      found.add(
+          ofResult(
+              "Results are overdue", overdue.get() + " Totals say that they are stale.", advice));
     } else if (latest.isPresent()) {
       WindowHealth window = latest.get();
       String which = "The window that ended at " + clock(window.windowEnd());
       if (window.reasons().contains("missing_input")) {
-        addResults(
-            "Input is missing", which + " has wider bounds, unless it can be recounted.", advice);
+        found.add(
+            ofResult(
+                "Input is missing",
+                which + " has wider bounds, unless it can be recounted.",
+                advice));
       }
       if (window.late()) {
-        addResults(
-            "The latest window was late",
-            which + " took " + duration(window.delayMs()) + ".",
-            advice);
+        long deadlineMs = job.mostFrequentQuery().deadlineMs();
+        found.add(
+            ofResult(
+                "The latest window was late",
+                which
+                    + (window.delayMs() > deadlineMs
+                            ? " took %s."
+                            : " was committed after %s, but was not seen to be readable in time.")
+                        .formatted(duration(window.delayMs())),
+                advice));
       }
     }
     if (evidence.auditAlarm()) {
-      addResults(
-          "Bounds are failing their audit",
-          "Recent recounts found the truth outside them too often.",
-          "Trust only recounted totals, and add readers so that less is skipped.");
+      found.add(
+          ofResult(
+              "Bounds are failing their audit",
+              "Recent recounts found the truth outside them too often.",
+              "Trust only recounted totals, and add readers so that less is skipped."));
     }
+    return found;
   }
 
   private Optional<WindowHealth> latest() {
     return evidence.windows().stream().max(Comparator.comparingLong(WindowHealth::windowEnd));
   }
 
-  private void addResults(String headline, String detail, String advice) {
-    add(Cause.RESULTS, Severity.ALARM, "", headline, detail, advice);
+  private static Trouble ofResult(String headline, String detail, String advice) {
+    return new Trouble(Cause.RESULTS, Severity.ALARM, "", headline, detail, advice);
   }
 
   private void add(

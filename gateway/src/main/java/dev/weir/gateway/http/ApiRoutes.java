@@ -59,7 +59,7 @@ record ApiRoutes(
     Query query = query(job, queryName);
     ResultStore store = store();
     ResultsApi results =
-        new ResultsApi(store, job, params, access, source.clock().getAsLong(), alone);
+        new ResultsApi(store, job, params, access, currency, source.clock().getAsLong(), alone);
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));

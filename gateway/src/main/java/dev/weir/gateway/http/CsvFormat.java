@@ -1,6 +1,10 @@
 package dev.weir.gateway.http;
 
+import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -13,10 +17,15 @@ import dev.weir.gateway.store.WindowResult;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Results as CSV (RFC 4180) for a spreadsheet. What JSON gives as null is an empty cell. */
 public final class CsvFormat {
@@ -29,14 +38,40 @@ public final class CsvFormat {
 
   private final List<Field> fields;
   private final List<String> measures;
+  private final Money money;
   private final ChunkedBody body = new ChunkedBody("text/csv;charset=utf-8");
 
-  private CsvFormat(List<Field> fields, List<String> measures, List<String> lastColumns) {
+  /** The measures that are millionths of a currency, and are to be written in whole units of it. */
+  record Money(Set<String> measures, String unit) {
+    static final Money NONE = new Money(Set.of(), "");
+
+    /** Those that the dashboard shows as money. */
+    static Money of(Job job, Query query, Optional<Currency> currency) {
+      return new Money(
+          query.columns().stream()
+              .filter(column -> column.measure().filter(its -> isMicros(job, its)).isPresent())
+              .map(ResultColumn::name)
+              .collect(Collectors.toSet()),
+          currency.map(its -> its.getCurrencyCode().toLowerCase(Locale.ROOT)).orElse("currency"));
+    }
+
+    private static boolean isMicros(Job job, Measure measure) {
+      int field = measure.numerator().field();
+      return measure.scale() == 1
+          && field != Aggregate.COUNT
+          && job.fields().get(field).name().endsWith("_micros");
+    }
+  }
+
+  private CsvFormat(
+      List<Field> fields, List<String> measures, Money money, List<String> lastColumns) {
     this.fields = fields;
+    this.money = money;
     this.measures = measures;
     StringJoiner header = newLine().add("from").add("to");
     fields.forEach(field -> header.add(heading(field.name())));
-    for (String name : measures) {
+    for (String measure : measures) {
+      String name = money.measures.contains(measure) ? measure + "_" + money.unit : measure;
       header.add(heading(name)).add(heading(name + "_low")).add(heading(name + "_high"));
     }
     header.add("reasons").add("late").add("basis");
@@ -44,11 +79,13 @@ public final class CsvFormat {
     body.then(out -> out.writeRaw(header.toString()));
   }
 
-  static ChunkedBody windows(List<WindowResult> windows, AuthorizedGroupFilter selection) {
+  static ChunkedBody windows(
+      List<WindowResult> windows, AuthorizedGroupFilter selection, Money money) {
     boolean selective = selection.query().isSelective();
     List<String> names = selection.query().columns().stream().map(ResultColumn::name).toList();
     CsvFormat csv =
-        new CsvFormat(selection.fields(), names, selective ? List.of("uncertain") : List.of());
+        new CsvFormat(
+            selection.fields(), names, money, selective ? List.of("uncertain") : List.of());
     for (WindowResult window : windows) {
       boolean late = window.late();
       for (ShardResult result : window.shards()) {
@@ -71,11 +108,12 @@ public final class CsvFormat {
   }
 
   /** They must have the same columns, and there must be one. */
-  static ChunkedBody totals(List<TotalsResponse> all) {
+  static ChunkedBody totals(List<TotalsResponse> all, Money money) {
     CsvFormat csv =
         new CsvFormat(
             all.get(0).by(),
             all.get(0).measures(),
+            money,
             List.of("stale", "events_invalid", "events_late", "events_wild"));
     all.forEach(csv::add);
     return csv.body;
@@ -128,7 +166,9 @@ public final class CsvFormat {
       Basis basis) {
     for (int measure = 0; measure < measures.size(); measure++) {
       ServedBound bound = bounds.apply(measure);
-      line.add(number(bound.estimate())).add(number(bound.low())).add(number(bound.high()));
+      int places = money.measures.contains(measures.get(measure)) ? 6 : 0;
+      line.add(number(bound.estimate(), places));
+      line.add(number(bound.low(), places)).add(number(bound.high(), places));
     }
     line.add(String.join(" ", reasons)).add(Boolean.toString(late));
     line.add(JsonFormat.name(basis));
@@ -145,9 +185,9 @@ public final class CsvFormat {
     return '"' + inert.replace("\"", "\"\"") + '"';
   }
 
-  private static String number(double value) {
+  private static String number(double value, int places) {
     return Double.isFinite(value)
-        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        ? BigDecimal.valueOf(value).movePointLeft(places).stripTrailingZeros().toPlainString()
         : "";
   }
 }

@@ -13,7 +13,7 @@ import java.util.function.LongFunction;
 
 /**
  * What one tab of the dashboard shows: a value of the query's first group field, among all those
- * that its token covers, over a period that ends with the latest window.
+ * that its token covers, over a period.
  *
  * @param covered every group that the token may see
  * @param pick the value, as a group of one field; of none if the query has no group fields
@@ -26,7 +26,7 @@ record DashboardSelection(
   static DashboardSelection take(
       Job job, Query query, QueryParameters params, AccessRights access) {
     Optional<String> pick = params.one("pick");
-    RequestedWindowRange.Asked period = RequestedWindowRange.Asked.takeLast(params).orToday();
+    RequestedWindowRange.Asked period = RequestedWindowRange.Asked.take(params).orToday();
     params.rejectRest();
     AuthorizedGroupFilter covered = AuthorizedGroupFilter.take(job, query, params, access);
     if (pick.isPresent() == covered.fields().isEmpty()) {
@@ -52,20 +52,15 @@ record DashboardSelection(
     return new AuthorizedGroupFilter(covered.query(), covered.fields(), filter, covered.access());
   }
 
-  /** The token's limits on all but the first field. Most tokens have none, and share their sums. */
-  GroupFilter otherLimits() {
-    return covered.filter().onlyAt(position -> position > 0);
-  }
-
   /**
-   * The period, with its start rounded up to a quarter of an hour, so that the start seldom moves
-   * and many tabs share it.
+   * The period as of a window's end. One that slides has its start rounded up to a quarter of an
+   * hour, so that the start seldom moves and many tabs share it.
    */
   RequestedWindowRange range(ResultStore store, long toMs) {
     LongFunction<ResultSchedule> scheduleAt = timeMs -> store.scheduleAt(covered.query(), timeMs);
     long firstWindowMs = store.firstPositionMs(covered.query());
     RequestedWindowRange asked = period.within(firstWindowMs, toMs, scheduleAt);
-    if (asked.clipped()) {
+    if (asked.clipped() || !period.slides()) {
       return asked;
     }
     // A window that straddles a quarter of an hour belongs to the one in which it starts.

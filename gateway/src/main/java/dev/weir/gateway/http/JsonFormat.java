@@ -133,25 +133,25 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  /** What every tab's summary of one period has in common. */
+  /** The members that every tab's summary of one period has in common. */
   static void summaryHeading(
       JsonGenerator out,
       Query query,
       RequestedWindowRange range,
       WindowCountsByCertainty counts,
       ShownUnusedEvents unused,
-      CoverageAudit audit,
+      Optional<CoverageAudit> audit,
       Optional<Long> exactByMs)
       throws IOException {
-    out.writeStartObject();
     range(out, query, range);
     counts(out, counts, unused);
     out.writeNumberField("confidence", query.stated().confidence());
     out.writeFieldName("exact_by");
     out.writeNumber(exactByMs.map(String::valueOf).orElse("null"));
-    out.writeFieldName("audit");
-    audit(out, query, range, audit);
-    out.writeEndObject();
+    if (audit.isPresent()) {
+      out.writeFieldName("audit");
+      audit(out, query, range, audit.get());
+    }
   }
 
   static ChunkedBody cumulative(
@@ -290,6 +290,9 @@ final class JsonFormat {
     out.writeNumberField("committed_at", window.committedMs());
     out.writeNumberField("confidence", window.query().stated().confidence());
     marks(out, window.reasons(), late);
+    if (window.shards().stream().anyMatch(result -> result.location().recount())) {
+      out.writeBooleanField("recounted", true);
+    }
     if (window.cutBy().isPresent()) {
       out.writeStringField("cut_by", window.cutBy().get());
     }

@@ -44,6 +44,7 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
       if (asked.fromMs.isPresent() && asked.last.isPresent()) {
         throw ApiError.badRequest("Give 'from' or 'last', not both.");
       }
+      asked.last.filter(text -> !CALENDAR.contains(text)).ifPresent(it -> durationMs("last", it));
       if (asked.fromMs.orElse(-1L) >= asked.toMs.orElse(Long.MAX_VALUE)) {
         throw ApiError.badRequest("Make 'from' earlier than 'to'.");
       }
@@ -57,17 +58,10 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
           : new Asked(fromMs, toMs, last.or(() -> Optional.of("today")), zone);
     }
 
-    /** A range that can only end with the latest window. */
-    static Asked takeLast(QueryParameters params) {
-      Optional<String> last = params.one("last");
-      if (last.filter(text -> !text.equals("today"))
-          .filter(text -> CALENDAR.contains(text) || durationMs("last", text) > 25 * 3600_000L)
-          .isPresent()) {
-        throw ApiError.badRequest(
-            "A dashboard's stream covers today, or up to 25h. Ask for totals.");
-      }
-      return new Asked(
-          Optional.empty(), Optional.empty(), last, parseZone(params.one("tz").orElse("UTC")));
+    /** Whether its start moves with every window. */
+    boolean slides() {
+      return toMs.isEmpty()
+          && last.filter(text -> !CALENDAR.contains(text) && !text.endsWith("d")).isPresent();
     }
 
     /** Cuts the range to what the job has run for. With no start, it is one window long. */

@@ -7,13 +7,12 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
-import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowResult;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -28,15 +27,11 @@ final class ResultsApi {
   private static final int MOST_POINTS = 400;
   private static final int USUAL_SERIES_GROUPS = 100;
 
-  static final Comparator<GroupTotal> LARGEST_FIRST =
-      Comparator.<GroupTotal>comparingDouble(ResultsApi::size)
-          .reversed()
-          .thenComparing(GroupTotal::group);
-
   private final ResultStore store;
   private final Job job;
   private final QueryParameters params;
   private final AccessRights access;
+  private final Optional<Currency> currency;
   private final long nowMs;
 
   /** Whether it runs on the one thread that may add up large totals. */
@@ -47,9 +42,11 @@ final class ResultsApi {
       Job job,
       QueryParameters params,
       AccessRights access,
+      Optional<Currency> currency,
       long nowMs,
       boolean alone) {
     this.alone = alone;
+    this.currency = currency;
     this.nowMs = nowMs;
     this.store = store;
     this.job = job;
@@ -58,18 +55,18 @@ final class ResultsApi {
   }
 
   ChunkedBody latest(Query query) {
-    boolean csv = wantsCsv();
+    Optional<CsvFormat.Money> csv = takeCsv(query);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     WindowResult window = store.latest(query).orElseThrow(ResultsApi::noResultsYet);
     QueryAccess.requireDuring(store, selection, window);
-    return csv
-        ? CsvFormat.windows(List.of(window), selection.of(window.query()))
+    return csv.isPresent()
+        ? CsvFormat.windows(List.of(window), selection.of(window.query()), csv.get())
         : JsonFormat.window(
             new ChunkedBody(ChunkedBody.JSON).owning(selection.bytes()), window, selection);
   }
 
   ChunkedBody history(Query query) {
-    boolean csv = wantsCsv();
+    Optional<CsvFormat.Money> csv = takeCsv(query);
     List<String> fields = AuthorizedGroupFilter.names(job, query);
     boolean recounts =
         switch (params.unlessField("recounts", fields).orElse("false")) {
@@ -85,7 +82,7 @@ final class ResultsApi {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     RequestedWindowRange range = resolve(asked, query);
-    if (csv && !store.isUniform(query, range.fromMs(), range.toMs())) {
+    if (csv.isPresent() && !store.isUniform(query, range.fromMs(), range.toMs())) {
       throw ApiError.badRequest(
           "The query's measures were changed within this range, and CSV has one header. Shorten the range, or ask for JSON.");
     }
@@ -103,8 +100,8 @@ final class ResultsApi {
                 .formatted(MOST_HISTORY_ROWS));
       }
     }
-    return csv
-        ? CsvFormat.windows(windows, selection)
+    return csv.isPresent()
+        ? CsvFormat.windows(windows, selection, csv.get())
         : JsonFormat.history(windows, range, windowsIn(range, query) - windows.size(), selection)
             .owning(selection.bytes());
   }
@@ -156,11 +153,11 @@ final class ResultsApi {
   }
 
   private ChunkedBody totals(Query query, List<String> by) {
-    boolean csv = wantsCsv();
+    Optional<CsvFormat.Money> csv = takeCsv(query);
     Question question = new Question(query, by, MOST_TOTALS);
     TotalsResponse totals = question.over(question.range);
-    return csv
-        ? CsvFormat.totals(List.of(totals))
+    return csv.isPresent()
+        ? CsvFormat.totals(List.of(totals), csv.get())
         : JsonFormat.totals(new ChunkedBody(ChunkedBody.JSON), totals);
   }
 
@@ -209,7 +206,8 @@ final class ResultsApi {
     }
   }
 
-  private ChunkedBody steps(Question question, Optional<String> step, boolean csv) {
+  private ChunkedBody steps(
+      Question question, Optional<String> step, Optional<CsvFormat.Money> csv) {
     RequestedWindowRange range = question.range;
     List<Long> boundsMs =
         stepBounds(question.query, question.asked, range, stepMs(question.query, step, 0));
@@ -228,7 +226,9 @@ final class ResultsApi {
                 .formatted(MOST_HISTORY_ROWS / 2));
       }
     }
-    return (csv ? CsvFormat.totals(steps) : JsonFormat.steps(question.query, range, steps))
+    return (csv.isPresent()
+            ? CsvFormat.totals(steps, csv.get())
+            : JsonFormat.steps(question.query, range, steps))
         .owningItemsOf(ApiRoutes.TOTAL_BYTES);
   }
 
@@ -328,11 +328,6 @@ final class ResultsApi {
         query, range, access.readsEveryGroup() ? audit : audit.withoutAmounts());
   }
 
-  private static double size(GroupTotal total) {
-    double estimate = total.bounds().get(0).estimate();
-    return Double.isNaN(estimate) ? Double.NEGATIVE_INFINITY : estimate;
-  }
-
   private List<String> takeBy() {
     return params.all("by").stream()
         .flatMap(list -> List.of(list.split(",")).stream())
@@ -340,11 +335,13 @@ final class ResultsApi {
         .toList();
   }
 
-  private boolean wantsCsv() {
+  /** Empty for JSON. */
+  private Optional<CsvFormat.Money> takeCsv(Query query) {
     return switch (params.one("format").orElse("json")) {
-      case "json" -> false;
-      case "csv" -> true;
-      default -> throw ApiError.badRequest("Make 'format' json or csv.");
+      case "json" -> Optional.empty();
+      case "csv" -> Optional.of(CsvFormat.Money.NONE);
+      case "currency_csv" -> Optional.of(CsvFormat.Money.of(job, query, currency));
+      default -> throw ApiError.badRequest("Make 'format' json or csv, or currency_csv.");
     };
   }
 

@@ -35,12 +35,6 @@ public final class Router extends Handler.Abstract {
    */
   private static final int MOST_PLAIN_REQUESTS_PER_CONNECTION = 64;
 
-  /**
-   * How often a request may read old rows. Its range may move on meanwhile, each end may need a
-   * rollup and rows, and each query and version reads its own.
-   */
-  private static final int MOST_READS = 16;
-
   private static final String TOO_MANY_OLD_RANGES =
       "You have too many requests waiting for old windows or large totals. Send fewer, or begin and end ranges on"
           + " quarters of an hour.";
@@ -104,7 +98,8 @@ public final class Router extends Handler.Abstract {
     api =
         new ApiRoutes(
             source,
-            new SseStreams(source, authenticator, patience, workers, meters),
+            new SseStreams(
+                source, authenticator, patience, new RequestThreads(workers, archive), meters),
             demo,
             currency);
   }
@@ -260,22 +255,8 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  /**
-   * Reads old rows and answers in the same turn, before another caller's read can evict them from
-   * the cache.
-   */
   private Reply readAndAnswer(String path, Request request, AccessRights access) {
-    for (int reads = 0; ; reads++) {
-      try {
-        return api().answer(path, request, access, true);
-      } catch (UnanswerableException notYet) {
-        Optional<UnanswerableException> failure =
-            reads < MOST_READS ? notYet.read() : Optional.of(notYet);
-        if (failure.isPresent()) {
-          throw failure.get();
-        }
-      }
-    }
+    return RequestThreads.readAndAnswer(alone -> api().answer(path, request, access, alone));
   }
 
   private void inTurn(FairShareResponseSender channel, Supplier<Reply> reply) {

@@ -21,7 +21,7 @@ final class SseStreams implements AutoCloseable {
 
   private final ApiDataSource source;
   private final Authenticator authenticator;
-  private final DashboardTotalsCache summaries;
+  private final DashboardSummaries summaries;
   private final long patienceMs;
   private final Counter dropped;
   private final FairShareResourceLimiter<SseSubscriber> open;
@@ -35,9 +35,9 @@ final class SseStreams implements AutoCloseable {
       ApiDataSource source,
       Authenticator authenticator,
       Duration patience,
-      FairRequestExecutor workers,
+      RequestThreads threads,
       MeterRegistry meters) {
-    summaries = new DashboardTotalsCache(source.store(), workers);
+    summaries = new DashboardSummaries(source.store(), threads);
     this.source = source;
     this.authenticator = authenticator;
     this.patienceMs = patience.toMillis();

@@ -23,7 +23,7 @@ final class SseSubscriber {
   private static final long PING_MS = 15_000;
 
   /** What a dashboard's stream has besides windows: a summary after each that is the newest. */
-  record Dashboard(DashboardSelection view, DashboardTotalsCache summaries) {}
+  record Dashboard(DashboardSelection view, DashboardSummaries summaries) {}
 
   private final ResultStore store;
   private final AuthorizedGroupFilter selection;
@@ -44,7 +44,7 @@ final class SseSubscriber {
   private long summarizedToMs;
 
   /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
-  private DashboardSummaryRenderer summary;
+  private ByteBuffer summary;
 
   /** The unsent rest of the current event, if any. */
   private ChunkedBody rest;
@@ -178,7 +178,7 @@ final class SseSubscriber {
     if (summary == null || rest != null) {
       return chunk;
     }
-    ByteBuffer event = summary.eventFor(dashboard.orElseThrow().view);
+    ByteBuffer event = summary;
     summary = null;
     return ByteBuffer.allocate(chunk.remaining() + event.remaining()).put(chunk).put(event).flip();
   }
@@ -190,7 +190,7 @@ final class SseSubscriber {
     }
     summarizedToMs = toMs;
     summary = null;
-    Consumer<DashboardSummaryRenderer> take =
+    Consumer<ByteBuffer> take =
         ready -> {
           if (toMs == summarizedToMs) {
             summary = ready;

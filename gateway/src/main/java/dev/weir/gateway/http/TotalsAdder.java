@@ -27,41 +27,12 @@ record TotalsAdder(
     RequestedWindowRange range,
     boolean alone) {
 
-  /**
-   * The first totals in some order.
-   *
-   * @param matches how many there are in all
-   */
-  record Ranking(Sum first, int matches) {}
-
   Ranking rank(int[] by, TotalsOrder order) {
     if (alone && by.length > 0 && !drawsOnWholes()) {
-      return rankByEstimates(by, order);
+      var span = store.totals().span(selection.query(), range.fromMs(), range.toMs());
+      return Ranking.byEstimates(store.totals(), span, selection.filter(), by, order, true);
     }
-    Sum sum = add(by);
-    List<GroupTotal> all = order.arrange(sum.totals());
-    return new Ranking(
-        new Sum(all.stream().limit(order.top()).toList(), sum.counts(), sum.unused()), all.size());
-  }
-
-  /** Works out whole totals only for the keys whose estimates put them first. */
-  private Ranking rankByEstimates(int[] by, TotalsOrder order) {
-    GroupFilter filter = selection.filter();
-    TotalsOrder.Leaders leaders =
-        order.leadersOf(
-            store
-                .totals()
-                .estimates(
-                    selection.query(), range.fromMs(), range.toMs(), filter, by, order.measure()));
-    for (int index = 0; index < by.length; index++) {
-      int at = index;
-      filter = filter.and(by[at], leaders.keys().stream().map(key -> key.value(at)).toList());
-    }
-    Sum sum = sum(selection.query(), filter, by);
-    List<GroupTotal> first =
-        sum.totals().stream().filter(total -> leaders.keys().contains(total.group())).toList();
-    return new Ranking(
-        new Sum(order.arrange(first), sum.counts(), sum.unused()), leaders.matches());
+    return Ranking.of(add(by), order);
   }
 
   Sum add(int[] by) {

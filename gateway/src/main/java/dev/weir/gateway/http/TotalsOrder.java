@@ -26,8 +26,10 @@ import java.util.stream.IntStream;
 record TotalsOrder(
     List<Field> by, int field, int measure, boolean descending, String search, int top) {
 
-  /** Takes every total, the largest first. */
-  static final TotalsOrder ALL = new TotalsOrder(List.of(), -1, 0, true, "", Integer.MAX_VALUE);
+  /** By the first measure. */
+  static TotalsOrder largest(int top) {
+    return new TotalsOrder(List.of(), -1, 0, true, "", top);
+  }
 
   /** By a field or a measure; descending if its name follows a minus sign. */
   static TotalsOrder of(

@@ -38,6 +38,9 @@ final class DaySums {
   /** The starts of the periods that have terms to merge. */
   private final Set<Long> grown = new HashSet<>();
 
+  /** Null unless the newest period's shards end at different windows. Then it is as before that. */
+  private QuarterHourSums lastEven;
+
   private long bytes;
   private long entries;
   private long nowMs;
@@ -64,8 +67,22 @@ final class DaySums {
   void add(ShardResult result) {
     ShardQuarterHourSums sums = sums(result);
     if (sums.entry(result.positionMs()).isEmpty()) {
+      long startMs = sums.key().periodMs();
+      QuarterHourSums before = period(startMs);
       put(sums.plus(result));
+      if (startMs == newestMs) {
+        lastEven = period(startMs).endsEvenly() ? null : before.endsEvenly() ? before : lastEven;
+      }
     }
+  }
+
+  /**
+   * The sums of a period's windows before a time, if only some shards have yet published the rest.
+   * Without them, each total would take up to 90 single windows until the other shards had come.
+   */
+  Optional<QuarterHourSums> heldBefore(long startMs, long toMs) {
+    return Optional.ofNullable(lastEven)
+        .filter(earlier -> earlier.hasSums() && earlier.isPartOf(period(startMs), toMs));
   }
 
   /** The sums to which a result or a recount belongs. */

@@ -7,6 +7,7 @@ import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.SortableName;
 import java.util.Arrays;
 import java.util.PrimitiveIterator;
+import java.util.function.LongConsumer;
 
 /**
  * The estimate of one measure for every key of a total, with no bounds and no object for a key. It
@@ -30,7 +31,8 @@ public final class KeyEstimates {
     slots = rules.slotsOf(measure);
   }
 
-  void add(ShardContribution piece, RowSelection selection, long mostBytes) {
+  /** It tells a listener, which may throw, how much memory it has grown to. */
+  void add(ShardContribution piece, RowSelection selection, LongConsumer onBytes) {
     ColumnarTable table = piece.table();
     int[] ends = new int[rules.groupFields() + 1];
     byte[] key = {};
@@ -39,7 +41,7 @@ public final class KeyEstimates {
       byte[] name = table.name(row);
       // A dictionary copies a key that has no room after it.
       key = key.length < name.length + 32 ? new byte[2 * name.length + 32] : key;
-      int first = slots.length * numberOf(key, project(name, ends, key), mostBytes);
+      int first = slots.length * numberOf(key, project(name, ends, key), onBytes);
       for (int index = 0; index < slots.length; index++) {
         double more = piece.estimate(row, slots[index]);
         double sum = sums[first + index];
@@ -62,13 +64,11 @@ public final class KeyEstimates {
     return length;
   }
 
-  private int numberOf(byte[] key, int length, long mostBytes) {
+  private int numberOf(byte[] key, int length, LongConsumer onBytes) {
     int known = keys.size();
     int number = keys.add(key, 0, length);
     if (number == known) {
-      if (keys.bytes() + (long) Double.BYTES * sums.length > mostBytes) {
-        throw TotalsMemory.tooLarge();
-      }
+      onBytes.accept(keys.bytes() + (long) Double.BYTES * sums.length);
       sums = FlatArrays.reserve(sums, slots.length * keys.size());
       Arrays.fill(sums, slots.length * number, slots.length * keys.size(), Double.NaN);
     }

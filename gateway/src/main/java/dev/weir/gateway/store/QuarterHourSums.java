@@ -109,6 +109,27 @@ final class QuarterHourSums {
         .findFirst();
   }
 
+  /** Whether all shards have the same newest window. */
+  boolean endsEvenly() {
+    return shards.stream().noneMatch(shard -> shard.entries().isEmpty())
+        && shards.stream()
+                .map(shard -> shard.entries().get(shard.entries().size() - 1).positionMs())
+                .distinct()
+                .count()
+            == 1;
+  }
+
+  /** Whether it has just those windows of a later edition that start before a time, unchanged. */
+  boolean isPartOf(QuarterHourSums later, long toMs) {
+    return IntStream.range(0, shards.size())
+        .allMatch(
+            shard ->
+                later.shards.get(shard).entries().stream()
+                    .takeWhile(entry -> entry.positionMs() < toMs)
+                    .toList()
+                    .equals(shards.get(shard).entries()));
+  }
+
   int entries() {
     return shards.stream().mapToInt(shard -> shard.entries().size()).sum();
   }

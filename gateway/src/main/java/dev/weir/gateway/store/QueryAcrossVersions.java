@@ -199,7 +199,7 @@ final class QueryAcrossVersions {
       Iterator<ShardResult> found = rows.at(history, best).iterator();
       for (WindowResult window : windows) {
         List<ShardResult> shards = window.shards().stream().map(any -> found.next()).toList();
-        recounted.add(WindowResult.of(history.rules(), shards));
+        recounted.add(WindowResult.of(history.rules(), shards).inPlaceOf(window));
       }
     }
     return recounted;

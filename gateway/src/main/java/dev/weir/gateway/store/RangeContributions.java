@@ -95,7 +95,7 @@ public final class RangeContributions {
    * The unused events of a total that ends with this span. Those of adjoining spans overlap, and so
    * cannot be added up.
    */
-  UnusedEvents unusedSoFar() {
+  public UnusedEvents unusedSoFar() {
     return unusedSoFar;
   }
 
@@ -139,7 +139,7 @@ public final class RangeContributions {
     return bytes;
   }
 
-  TotalsRules rules() {
+  public TotalsRules rules() {
     return rules;
   }
 

@@ -83,6 +83,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
         Optional.of(quarter)
             .filter(fits)
             .flatMap(this::wholeQuarter)
+            .or(() -> startOfQuarter(quarter, fromMs, toMs))
             .ifPresentOrElse(
                 plan.wholes::add, () -> plan.windows.addAll(facts.windows(quarter, fromMs, toMs)));
       }
@@ -103,6 +104,20 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
                     true,
                     null,
                     day));
+  }
+
+  private Optional<WholePeriod> startOfQuarter(QuarterSummary quarter, long fromMs, long toMs) {
+    return periods()
+        .heldBefore(quarter.startMs(), toMs)
+        .filter(any -> fromMs <= quarter.firstMs())
+        .map(
+            held ->
+                new WholePeriod(
+                    new WholePeriod.Id(
+                        quarter.startMs(), QuarterHourSums.LENGTH_MS, held.summary().progress()),
+                    false,
+                    held.rollups(),
+                    null));
   }
 
   /** Empty if neither the gateway nor Kafka has its rollups. */

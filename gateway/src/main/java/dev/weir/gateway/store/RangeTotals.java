@@ -89,7 +89,7 @@ public final class RangeTotals {
   }
 
   /** What takes a total that began at {@code startMs} on from one boundary to another. */
-  public RangeContributions continuation(Query query, long startMs, long fromMs, long toMs) {
+  private RangeContributions continuation(Query query, long startMs, long fromMs, long toMs) {
     synchronized (store) {
       progress.requireSumsFrom(fromMs);
       if (knownSpans.size() == MOST_SPANS) {
@@ -129,52 +129,69 @@ public final class RangeTotals {
    */
   public Sum sum(Query query, long fromMs, long toMs, GroupFilter filter, int[] by, boolean alone) {
     RangeContributions span = span(query, fromMs, toMs);
-    TotalsRules rules = span.rules();
-    List<GroupTotal> totals =
-        alone
-            ? TotalsAccumulator.totalsInSlices(
-                rules,
-                span,
-                filter,
-                by,
-                keys -> memory.require(TotalsMemory.bytesFor(rules, 0, keys), true))
-            : smallSum(query, span, fromMs, toMs, filter, by).totals();
-    return new Sum(totals, span.counts(), span.unusedSoFar());
-  }
-
-  private TotalsAccumulator smallSum(
-      Query query, RangeContributions span, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    IntConsumer limit =
-        groups ->
-            memory.requireSmall(
-                TotalsMemory.bytesFor(span.rules(), groups, by.length == 0 ? 1 : groups));
-    if (filter.allowedAt(0).isEmpty()) {
-      limit.accept((int) span.leastGroups());
-    }
-    TotalsAccumulator totals = new TotalsAccumulator(span.rules(), filter, by).watchedBy(limit);
     boolean isWorthCaching =
-        span.counts().estimated() + span.counts().open() > MANY_WINDOWS
+        !alone
+            && span.counts().estimated() + span.counts().open() > MANY_WINDOWS
             && fromMs > store.newestCommitMs() - store.horizonMs();
     long cutMs =
         isWorthCaching ? roundUp(query, RepeatedTotalsCache.cutMs(fromMs, toMs, filter)) : fromMs;
     if (cutMs == fromMs || cutMs >= toMs) {
-      totals.add(span);
-      return totals;
+      return sum(span, filter, by, alone);
     }
-    totals = early.running(store.keyOf(query), fromMs, cutMs, span(query, fromMs, cutMs), totals);
-    totals.watchedBy(limit).add(continuation(query, fromMs, cutMs, toMs));
-    return totals;
+    TotalsAccumulator totals =
+        early.running(
+            store.keyOf(query), fromMs, cutMs, span(query, fromMs, cutMs), small(span, filter, by));
+    totals.watchedBy(smallLimit(span, by)).add(continuation(query, fromMs, cutMs, toMs));
+    return new Sum(totals.totals(), span.counts(), span.unusedSoFar());
   }
 
-  /**
-   * One of the measures' estimates for each total of a span. Only for the thread that runs alone.
-   */
+  /** The same for a span that is at hand. */
+  public Sum sum(RangeContributions span, GroupFilter filter, int[] by, boolean alone) {
+    List<GroupTotal> totals;
+    if (alone) {
+      totals =
+          TotalsAccumulator.totalsInSlices(
+              span.rules(),
+              span,
+              filter,
+              by,
+              keys -> memory.require(TotalsMemory.bytesFor(span.rules(), 0, keys), true));
+    } else {
+      TotalsAccumulator small = small(span, filter, by);
+      small.add(span);
+      totals = small.totals();
+    }
+    return new Sum(totals, span.counts(), span.unusedSoFar());
+  }
+
+  /** An empty one, which throws once it has too many groups to run beside others. */
+  private TotalsAccumulator small(RangeContributions span, GroupFilter filter, int[] by) {
+    requireFewGroups(span, filter, by);
+    return new TotalsAccumulator(span.rules(), filter, by).watchedBy(smallLimit(span, by));
+  }
+
+  private void requireFewGroups(RangeContributions span, GroupFilter filter, int[] by) {
+    if (filter.allowedAt(0).isEmpty()) {
+      smallLimit(span, by).accept((int) span.leastGroups());
+    }
+  }
+
+  private IntConsumer smallLimit(RangeContributions span, int[] by) {
+    return groups ->
+        memory.requireSmall(
+            TotalsMemory.bytesFor(span.rules(), groups, by.length == 0 ? 1 : groups));
+  }
+
+  /** One of the measures' estimates for each total of a span. */
   public KeyEstimates estimates(
-      Query query, long fromMs, long toMs, GroupFilter filter, int[] by, int measure) {
-    RangeContributions span = span(query, fromMs, toMs);
+      RangeContributions span, GroupFilter filter, int[] by, int measure, boolean alone) {
+    if (!alone) {
+      requireFewGroups(span, filter, new int[0]);
+    }
     KeyEstimates estimates = new KeyEstimates(span.rules(), by, measure);
     RowSelection selection = new RowSelection(filter);
-    span.terms().forEach(term -> estimates.add(term, selection, memory.mostBytes() / 2));
+    span.terms()
+        .forEach(term -> estimates.add(term, selection, bytes -> memory.require(2 * bytes, alone)));
     return estimates;
   }
 

@@ -179,7 +179,8 @@ final class Rollup implements ShardContribution {
       int[] rows = sources.get(index).rowsByPlace();
       Arrays.setAll(
           beside,
-          at -> beside[at].plus(rows[at] == TableMerge.ABSENT ? all : term.unlistedBeside(rows[at])));
+          at ->
+              beside[at].plus(rows[at] == TableMerge.ABSENT ? all : term.unlistedBeside(rows[at])));
     }
     double[] cells = new double[heading.unlisted.width()];
     for (int place = 0; place < beside.length; place++) {

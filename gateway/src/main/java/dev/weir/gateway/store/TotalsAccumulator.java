@@ -4,7 +4,6 @@ import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.BoundAccumulator;
-import dev.weir.core.estimate.Replicates;
 import dev.weir.core.estimate.SumOverGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -131,14 +129,6 @@ public final class TotalsAccumulator {
     copy.events = events;
     copy.unused = unused;
     return copy;
-  }
-
-  /** The memory that it and its totals take. */
-  public long bytes() {
-    long totals = keyByGroup.stream().distinct().count();
-    long replicated = replicatesByGroup.stream().filter(Objects::nonNull).count();
-    return TotalsMemory.bytesFor(rules, numbers.size(), totals)
-        + replicated * Double.BYTES * Replicates.WIDTH * rules.slots();
   }
 
   GroupFilter filter() {

@@ -35,6 +35,11 @@ public record WindowResult(
         rules.query(), shards, committedMs, late, List.copyOf(reasons), rules.isBreakdown());
   }
 
+  /** A recount comes after any deadline, so it is late only if the result was. */
+  WindowResult inPlaceOf(WindowResult result) {
+    return new WindowResult(query, shards, committedMs, result.late, reasons, breakdown);
+  }
+
   public long startMs() {
     return shards.get(0).summary().startMs();
   }

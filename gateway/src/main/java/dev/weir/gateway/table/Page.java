@@ -173,7 +173,9 @@ final class Page {
     return forms[column] == 0 && get(0, column) == 0;
   }
 
-  /** Reads a column for a stretch of a list of its table's rows, into the same stretch of values. */
+  /**
+   * Reads a column for a stretch of a list of its table's rows, into the same stretch of values.
+   */
   void read(int column, int[] tableRows, int from, int to, double[] values) {
     if (forms[column] == 0) {
       Arrays.fill(values, from, to, get(0, column));

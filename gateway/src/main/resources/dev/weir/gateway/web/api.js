@@ -23,11 +23,19 @@ const parse = json => JSON.parse(json.replace(GROUP, group =>
 
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 
+let aheadMs = 0;
+
+/** By the gateway's clock, to within a second, since the browser's may be far off. */
+export const now = () => Date.now() + aheadMs;
+
+/** A parameter whose value is a list is repeated. */
 export async function request(path, params = {}, options = {}, renewed = false) {
   const sent = token();
   const headers = { ...options.headers, ...(sent && { Authorization: `Bearer ${sent}` }) };
-  const response = await fetch(`api/${path}?${new URLSearchParams(params)}`, { ...options, headers })
+  const query = new URLSearchParams(Object.entries(params).flatMap(([name, value]) => [value].flat().map(each => [name, each])));
+  const response = await fetch(`api/${path}?${query}`, { ...options, headers })
     .catch(() => Promise.reject(unreachable()));
+  aheadMs = Date.parse(response.headers.get('Date')) - Date.now() || 0;
   if (response.ok) return response;
   const body = await response.json().catch(() => Promise.reject(unreachable()));
   if (response.status === 401) {

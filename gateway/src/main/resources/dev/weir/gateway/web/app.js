@@ -16,9 +16,13 @@ function leaveView() {
   return view.signal;
 }
 
+function applyTheme() {
+  document.documentElement.dataset.theme = localStorage.getItem('theme') ?? (prefersDark.matches ? 'dark' : 'light');
+  dispatchEvent(new Event('themechange'));
+}
+
 async function show() {
   const signal = leaveView();
-  document.documentElement.dataset.theme = localStorage.getItem('theme') ?? (prefersDark.matches ? 'dark' : 'light');
   const job = await loadJob(signal);
   if (signal.aborted || !job) return;
   useCurrency(job.currency);
@@ -60,7 +64,8 @@ function tabs(job, current, cluster) {
     earlier.group_by.every(field => query.group_by.includes(field)) && query.group_by.some(field => earlier.breakdowns.includes(field));
   const queries = job.queries.filter((query, i) => !job.queries.slice(0, i).some(earlier => refines(query, earlier)));
   const title = query => (queries.length === 1 && query.group_by.length && !query.selective ? plural(label(query.group_by[0])) : label(query.name));
-  const href = query => (query === current ? link({ view: undefined }) : `#query=${encodeURIComponent(query.name)}`);
+  const zone = [...new URLSearchParams(location.hash.slice(1))].filter(([name]) => name === 'tz');
+  const href = query => (query === current ? link({ view: undefined }) : `#${new URLSearchParams([['query', query.name], ...zone])}`);
   return [
     queries.map(query => element('a', { href: href(query), 'aria-current': !cluster && query === current }, title(query))),
     job.operator && element('a', { href: link({ view: 'cluster' }), 'aria-current': cluster }, 'Cluster'),
@@ -95,11 +100,12 @@ for (const id of ['burst', 'kill-node']) {
 }
 document.getElementById('theme').addEventListener('click', () => {
   localStorage.setItem('theme', document.documentElement.dataset.theme === 'dark' ? 'light' : 'dark');
-  show();
+  applyTheme();
 });
 document.getElementById('sign-out').addEventListener('click', () => signOut().catch(({ message }) => toast(message)));
-prefersDark.addEventListener('change', show);
+prefersDark.addEventListener('change', applyTheme);
 addEventListener('hashchange', show);
 addEventListener('jobchange', show);
 addEventListener('unauthorized', event => askForToken(event.detail));
+applyTheme();
 finishSignIn().then(refusal => (refusal ? askForToken(refusal) : show()));

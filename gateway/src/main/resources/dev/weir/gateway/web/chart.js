@@ -1,8 +1,12 @@
-import { element } from './dom.js';
+import { element, fill } from './dom.js';
+import { clock, day, minute, shifted } from './words.js';
 
 const style = name => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 
-export const seriesColor = index => style('series').split(/\s+/).at(index % 8);
+export const seriesColor = index => `var(--series-${index % 8})`;
+
+/** A canvas knows no variables. */
+const resolved = color => style(color.slice('var(--'.length, -1));
 
 const greatest = values => values.filter(Number.isFinite).reduce((a, b) => Math.max(a, b), 0);
 
@@ -18,6 +22,7 @@ export class Chart {
   #note = element('small.off-chart', { hidden: '' }, 'The band runs off the chart there: its upper limit is higher still, or unknown.');
   node = element('div.chart', null, this.#canvas, this.#note);
   #plot;
+  #drawn;
   #shape;
   #top;
   #floor;
@@ -28,13 +33,27 @@ export class Chart {
     this.node.style.minHeight = `${height + 30}px`;
     const resizes = new ResizeObserver(() => this.#plot?.setSize(this.#size()));
     resizes.observe(this.node);
+    const redraw = () => {
+      this.#shape = undefined;
+      if (this.#drawn) this.draw(...this.#drawn);
+    };
+    addEventListener('themechange', redraw, { signal });
     signal.addEventListener('abort', () => {
       resizes.disconnect();
       this.#plot?.destroy();
     });
   }
 
+  /** Leaves only the reason, if there is one. */
+  clear(why) {
+    this.#plot?.destroy();
+    this.#plot = this.#drawn = this.#shape = undefined;
+    this.#note.hidden = true;
+    fill(this.#canvas, why && element('p.soft', null, why));
+  }
+
   draw(timesMs, lines) {
+    this.#drawn = [timesMs, lines];
     const valuesOf = line => line.values ?? line.bounds.map(bound => bound?.estimate ?? null);
     const highest = greatest(lines.flatMap(valuesOf));
     const limit = highest ? 1.5 * highest : Infinity;
@@ -59,7 +78,7 @@ export class Chart {
     } else {
       this.#shape = shape;
       this.#plot?.destroy();
-      this.#plot = new uPlot(this.#options(lines), data, this.#canvas);
+      this.#plot = new uPlot(this.#options(lines.map(line => ({ ...line, color: resolved(line.color) }))), data, fill(this.#canvas));
     }
   }
 
@@ -100,16 +119,17 @@ export class Chart {
       }
     }
     const axis = { stroke: style('soft'), font: '11px Inter, system-ui, sans-serif', ticks: { show: false } };
-    const time = (plot, ticks, index, space, step) => ticks.map(tick =>
-      new Date(1000 * tick).toLocaleTimeString([], { timeStyle: step < 60 ? 'medium' : 'short', hourCycle: 'h23' }));
+    const time = (plot, ticks, index, space, step) => ticks.map(tick => (step < 60 ? clock : step < 86_400 ? minute : day)(1000 * tick));
     // A phone has no room for seconds.
-    const spacing = this.#size().width < 450 ? { space: 42, incrs: [1, 2, 5, 15, 30, 60, 120, 240, 360].map(minutes => 60 * minutes) } : { space: 80 };
+    const minutes = [1, 2, 5, 15, 30, 60, 120, 240, 360, 720, ...[1, 2, 7, 14, 30, 90].map(days => 1440 * days)];
+    const spacing = this.#size().width < 450 ? { space: 42, incrs: minutes.map(each => 60 * each) } : { space: 80 };
     const range = (plot, least) => {
       const bottom = this.fromZero || this.#floor < 0 ? this.#floor : Math.max(0, least - 0.1 * (this.#top - least || least));
       return [bottom, this.#top + 0.08 * (this.#top - bottom)];
     };
     return {
       ...this.#size(), series, bands,
+      tzDate: seconds => shifted(1000 * seconds),
       scales: { y: { range } },
       hooks: { draw: [plot => this.#markOffChart(plot)] },
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false } },

@@ -36,7 +36,7 @@ export function windowPicker({ windows, deadline_ms: deadlineMs }, close, pinned
       : element('small', null, 'Choose a window'));
 }
 
-export function closeTimeline(close, deadlineMs) {
+export function closeTimeline({ close, windows, deadline_ms: deadlineMs }) {
   if (!close) return element('p.soft', null, 'No node has reported this close.');
   const readers = close.reports.filter(report => report.reads.length).sort((a, b) => finishMs(b) - finishMs(a));
   const commits = close.reports.flatMap(report => report.commits.map(commit => ({ ...commit, node: report.node })))
@@ -50,9 +50,11 @@ export function closeTimeline(close, deadlineMs) {
   const stuck = rows.some(row => row.bars.some(([, , to]) => to === null));
   const spanMs = 1.05 * Math.max(longestMs, stuck || longestMs > deadlineMs / 2 ? deadlineMs : 0);
   const at = ms => `${100 * ms / spanMs}%`;
+  const delayMs = windows.find(window => window.window_end === close.window_end)?.delay_ms;
   const used = new Set(rows.flatMap(row => row.bars.map(([phase]) => phase)));
   return [
-    element('p.last', null, element('b', null, `The window that ended at ${clock(close.window_end)}. `), whoWasLast(close, readers, commits)),
+    element('p.last', null, element('b', null, `The window that ended at ${clock(close.window_end)} UTC. `), whoWasLast(close, readers, commits),
+      delayMs !== undefined && ` Its delay, ${took(delayMs)}, is by Kafka’s stamp on the commit, and the times here are by each node’s clock.`),
     element('div.gantt', null, rows.map(row => element(`div${row.minor ? '.minor' : ''}`, null,
       element('span', null, row.name),
       element('div.track', null,

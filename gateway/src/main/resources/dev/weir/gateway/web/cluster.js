@@ -3,7 +3,7 @@ import { get, pause } from './api.js';
 import { Chart, seriesColor } from './chart.js';
 import { closeTimeline, windowPicker } from './close.js';
 import { card, cells, element, fill, showConnection, showTrouble, table, tile } from './dom.js';
-import { clock, compact, percent, runs, seconds, whole } from './words.js';
+import { clock, compact, percent, runs, seconds, useZone, whole } from './words.js';
 
 const REFRESH_MS = 1500;
 
@@ -12,6 +12,7 @@ const TONES = { alarm: 'alarm', warning: 'warning', notice: 'sampled' };
 const URGENCY = { alarm: 'act now', warning: 'needs mending', notice: 'nothing is broken' };
 
 export async function showCluster(root, job, signal) {
+  useZone('UTC'); // As in nodes' logs, and in the gateway's account of a trouble.
   const charts = {
     input: new Chart({ axis: compact }, signal),
     shed: new Chart({ axis: percent }, signal),
@@ -25,7 +26,7 @@ export async function showCluster(root, job, signal) {
     headline,
     tiles,
     element('div.split', null, card('Nodes', null, nodes), card('Kafka’s brokers', 'asked every second', brokers)),
-    card('Where a window’s time went', 'from its end to its commit, slowest first', close),
+    card('Where a window’s time went', 'from its end to its commit, slowest first · all times are UTC', close),
     element('div.pairs', null,
       card('Input against capacity', 'events a second', charts.input.node),
       card('Shed at each stage', 'share of what reached the stage', charts.shed.node),
@@ -48,7 +49,7 @@ export async function showCluster(root, job, signal) {
       fill(tiles, tilesOf(cluster, job));
       fill(nodes, nodeTable(cluster));
       fill(brokers, brokerTable(cluster));
-      fill(close, windowPicker(cluster, cluster.close, pinned), closeTimeline(cluster.close, cluster.deadline_ms));
+      fill(close, windowPicker(cluster, cluster.close, pinned), closeTimeline(cluster));
       fill(errors, errorTable(cluster));
       fill(deadLetters, deadLetterTable(cluster));
       draw(charts, cluster);

@@ -11,8 +11,16 @@ export function element(tag, attributes, ...children) {
   return fill(node, ...children);
 }
 
+const SCROLLING = '.scroll, .gantt';
+const identityOf = node => ['aria-label', 'href', 'title'].map(name => node.getAttribute(name)).find(Boolean);
+
+/** Replaces a node's content. What was scrolled or had the focus is so again in its successor. */
 export function fill(node, ...children) {
+  const scrolled = node.isConnected ? [...node.querySelectorAll(SCROLLING)].map(old => [old.scrollLeft, old.scrollTop]) : [];
+  const focused = node.contains(document.activeElement) && identityOf(document.activeElement);
   node.replaceChildren(...children.flat(2).filter(child => child != null && child !== false && child !== ''));
+  if (scrolled.flat().some(Boolean)) node.querySelectorAll(SCROLLING).forEach((next, i) => next.scrollTo(...scrolled[i] ?? [0, 0]));
+  if (focused) [...node.querySelectorAll('a, button, input')].find(next => identityOf(next) === focused)?.focus({ preventScroll: true });
   return node;
 }
 
@@ -64,12 +72,12 @@ export function showTrouble(problem) {
   showConnection(problem.status ? 'waiting' : 'disconnected', problem.message);
 }
 
-/** The address of the current view with some parameters changed; undefined removes one. */
+/** The address of the current view with some parameters changed; undefined removes one, and a list repeats it. */
 export function link(changes) {
   const params = new URLSearchParams(location.hash.slice(1));
   for (const [name, value] of Object.entries(changes)) {
-    if (value === undefined) params.delete(name);
-    else params.set(name, value);
+    params.delete(name);
+    [value ?? []].flat().forEach(each => params.append(name, each));
   }
   return `#${params}`;
 }

@@ -1,12 +1,15 @@
 // The table of the values of the first group field (campaigns) that the token covers.
 import { get } from './api.js';
-import { cells, element, fill, link, table } from './dom.js';
+import { cells, element, fill, link, table, toast } from './dom.js';
 import * as words from './words.js';
 
 const LISTED = 20;
 const TYPING_MS = 250;
 
-const REFETCH_MS = 60_000;
+/** A list that was slow to fetch is not fetched again for this many times as long. */
+const REST_FACTOR = 20;
+
+const MOST_DOWNLOADED = 10_000;
 
 // These outlive the view, so that picking from the list does not reset it.
 let search = '';
@@ -27,7 +30,9 @@ export class Leaders {
   #list = element('div.found');
   #summary;
   #typing;
-  #fetchedMs = 0;
+  #restsUntilMs = 0;
+  #count = 0;
+  #redraw;
 
   constructor(view) {
     this.view = view;
@@ -44,24 +49,31 @@ export class Leaders {
       },
       onkeydown: event => event.key === 'Enter' && !event.isComposing && this.#openBestMatch(),
     });
-    const download = () => this.#summary && view.download('totals', { by: view.field, ...this.#range() }, `${view.query.name}-totals`);
     this.node = element('aside.card.leaders', null,
       element('h2', null, words.plural(words.label(view.field)), this.#note),
-      element('div.tools', null, input, first && element('button', { onclick: download }, 'CSV')),
+      element('div.tools', null, input, first && element('button', { onclick: () => this.#download() }, 'CSV')),
       this.#list);
     if (!first) this.#refresh();
   }
 
   receive(summary) {
     if (summary.error) return;
-    const first = !this.#summary;
+    const moved = summary.from !== this.#summary?.from;
     this.#summary = summary;
     // The stream brings only the largest. Any other list costs a request, and says how old it is.
-    if ((!search && !sort) || first || Date.now() - this.#fetchedMs > REFETCH_MS) this.#refresh();
+    if ((!search && !sort) || moved || Date.now() >= this.#restsUntilMs) this.#refresh();
+    else this.#redraw?.();
   }
 
   #range() {
-    return this.#summary ? { from: this.#summary.from, to: this.#summary.to } : { last: '1m' };
+    return this.#summary ? { from: this.#summary.from, to: this.#summary.to } : this.view.period.params;
+  }
+
+  /** All that match, in the order of the list. */
+  #download() {
+    const { field, query } = this.view;
+    if (this.#count > MOST_DOWNLOADED) toast(`The file has the first ${words.whole(MOST_DOWNLOADED)}. Search for fewer, or use “weir bill” for all.`);
+    this.view.download('totals', { by: field, ...this.#range(), search, ...(sort && { sort }) }, `${query.name}-totals`);
   }
 
   /** It asks afresh, since the list may still be that of an earlier search. A whole name beats a longer one that contains it. */
@@ -80,10 +92,11 @@ export class Leaders {
     const asked = { search, sort };
     if (!search && !sort && this.#summary) {
       const { groups, leaders } = this.#summary;
-      return this.#draw(groups, leaders, words.period(this.view.period, this.#summary));
+      return this.#draw(groups, leaders, words.period(this.view.period.name, this.#summary));
     }
-    this.#fetchedMs = Date.now();
+    const askedMs = Date.now();
     const found = await find(this.view.query, { ...this.#range(), top: LISTED, search, ...(sort && { sort }) }, this.view.signal).catch(problem => problem);
+    this.#restsUntilMs = askedMs + REST_FACTOR * (Date.now() - askedMs);
     if (asked.search !== search || asked.sort !== sort) return;
     if (found.rows) this.#draw(found.groups, found.rows, found.to && `as of ${words.clock(found.to)}`);
     else fill(this.#list, element('p.soft', null, found.message));
@@ -91,18 +104,31 @@ export class Leaders {
 
   #draw(count, rows, when) {
     const { field, pick } = this.view;
+    this.#count = count;
+    this.#redraw = () => this.#draw(count, rows, when);
     const size = row => row.measures?.[this.measures[0].name].estimate ?? 0;
-    const howMany = `${count > rows.length ? `the ${sort ? 'first' : 'largest'} ${rows.length} of ` : ''}${count} ${count === 1 ? this.thing : words.plural(this.thing)}`;
+    const howMany = `${count > rows.length ? `the ${sort ? 'first' : 'largest'} ${rows.length} of ` : ''}${words.whole(count)} ${count === 1 ? this.thing : words.plural(this.thing)}`;
     fill(this.#note, [howMany, when].filter(Boolean).join(' · '));
-    const lines = rows.map(row => {
-      const value = row.group[field];
-      return element(String(value ?? '') === pick ? 'tr.focused' : 'tr', null, cells(
-        element('a', { href: link({ pick: value ?? '', focus: undefined }) }, words.valueName(value),
-          size(row) > 0 && element('span.bar', { style: { width: `${(100 * size(row)) / Math.max(...rows.map(size))}%` } })),
-        ...this.measures.map(measure => words.figure(measure, row.measures[measure.name]))));
+    const lines = rows.map(listed => {
+      const value = String(listed.group[field] ?? '');
+      // However old the list is, the picked value has the figure that the headline has.
+      const row = value === pick && this.#summary?.pick_seen ? this.#summary.total : listed;
+      return element(value === pick ? 'tr.focused' : 'tr', null, cells(
+        element('a', { href: link({ pick: value, focus: undefined }) }, words.short(words.valueName(listed.group[field])),
+          size(listed) > 0 && element('span.bar', { style: { width: `${(100 * size(listed)) / Math.max(...rows.map(size))}%` } })),
+        ...this.measures.map(measure => words.figure(measure, row.measures[measure.name])),
+        this.measures.length > 0 && value !== pick && this.#compareBox(value)));
     });
     const headings = [field, ...this.measures.map(measure => measure.name)].map(name => this.#heading(name));
-    fill(this.#list, lines.length ? table(headings, lines) : element('p.soft', null, search ? `No ${this.thing} matches.` : 'None has events in this period.'));
+    fill(this.#list, lines.length ? table([...headings, this.measures.length > 0 && 'Compare'], lines)
+      : element('p.soft', null, search ? `No ${this.thing} matches.` : 'None has events in this period.'));
+  }
+
+  #compareBox(value) {
+    const { compared, canCompareMore } = this.view;
+    const checked = compared.includes(value);
+    const onchange = () => location.assign(link({ compare: checked ? compared.filter(other => other !== value) : [...compared, value] }));
+    return element('input', { type: 'checkbox', 'aria-label': `Compare ${value}`, checked: checked && '', disabled: !checked && !canCompareMore && '', onchange });
   }
 
   /** Sorts all of the values, and not only those that are listed. A second press turns the order round. */

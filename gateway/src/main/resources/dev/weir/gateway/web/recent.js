@@ -1,4 +1,5 @@
 // The last minutes, window by window: charts by region, how far to trust each window, and the latest.
+import { now } from './api.js';
 import { Chart, seriesColor } from './chart.js';
 import { card, cells, choices, element, fill, link, table, toast } from './dom.js';
 import * as words from './words.js';
@@ -6,10 +7,12 @@ import * as words from './words.js';
 const RANGES = new Map([['5m', 300_000], ['15m', 900_000], ['1h', 3_600_000], ['6h', 21_600_000], ['24h', 86_400_000]]);
 const MOST_LINES = 8;
 const MOST_ROWS = 50;
+const RECHECK_MS = 30_000;
 
 export class RecentWindows {
   #windows = new Map();
   #hasHistory = false;
+  #recounted;
   #strip = element('div.strip');
   #table = element('div');
 
@@ -19,7 +22,13 @@ export class RecentWindows {
     Object.assign(this, { view, query, subtitle });
     this.focus = params.get('focus');
     const offered = rangesFor(query.window.slide_ms);
-    this.range = offered.includes(params.get('range')) ? params.get('range') : offered[0];
+    // A range that has ended is shown up to its end, and whole if it fits.
+    const { fromMs, toMs } = view.period;
+    this.endMs = toMs <= now() ? toMs : undefined;
+    const usual = this.endMs ? offered.find(name => RANGES.get(name) >= toMs - fromMs) ?? offered.at(-1) : offered[0];
+    this.range = offered.includes(params.get('range')) ? params.get('range') : usual;
+    // No summary tells of these windows' recounts.
+    if (!view.totalled.length || view.period.name === 'yesterday') view.every(RECHECK_MS, () => this.#takeRecounts());
     this.rank = query.measures.find(measure => measure.kind === 'rank');
     const [first = this.rank, ...rest] = query.measures.filter(measure => measure !== this.rank);
     this.sizedBy = first;
@@ -28,21 +37,20 @@ export class RecentWindows {
       ({ measure, chart: new Chart({ ...words.unitOf(measure), fromZero: this.focus === null }, signal) }));
     const split = view.splitBy.map(words.noun).join(' and ');
     const by = this.focus !== null ? ` in ${this.focus}` : split && ` by ${split}`;
-    const download = () => view.download('history', { ...view.filter, last: this.range }, query.name);
     const ranges = new Map(offered.map(name => [name, words.duration(RANGES.get(name))]));
     this.nodes = [
       element('div.title.minor', null,
         element('h2', null, 'Window by window', element('small', null, ` ${words.windows(query.window)}`)),
         choices('Time range', ranges, this.range, range => link({ range })),
-        element('button', { id: 'csv', onclick: download }, 'CSV')),
+        element('button', { id: 'csv', onclick: () => this.#download() }, 'CSV')),
       element('div.columns', null, this.charts.map(({ measure, chart }) => card(words.label(measure.name) + by, measure.kind === 'ratio' && 'a gap is a window in which it is not known', chart.node))),
-      element('div.columns', null,
-        card('Latest window', split && `choose a ${split} to see its band up close`, this.#table),
+      element('div.split.latest', null,
+        card(this.endMs ? 'Last window' : 'Latest window', split && `choose a ${split} to see its band up close`, this.#table),
         card('How far to trust each window', 'oldest to newest', this.#strip, words.glossary(query))),
     ];
   }
 
-  latest() {
+  #latest() {
     return this.#windows.get(Math.max(...this.#windows.keys()));
   }
 
@@ -52,33 +60,58 @@ export class RecentWindows {
   }
 
   async receive(window) {
-    this.#windows.set(window.window_end, window);
-    if (!this.#hasHistory) {
-      this.#hasHistory = true;
-      try {
-        const history = await this.view.ask('history', { last: this.range });
-        history.windows.forEach(past => this.#windows.set(past.window_end, past));
-      } catch (problem) {
-        // The live windows are still worth drawing. Unless the refusal is final, the next asks again.
-        this.#hasHistory = problem.final;
-        if (problem.final) toast(problem.message);
-      }
+    if (!this.endMs && !this.#windows.get(window.window_end)?.recounted) this.#windows.set(window.window_end, window);
+    if (this.#hasHistory) this.#draw();
+    else await this.#fetch();
+  }
+
+  receiveRecounts(summary) {
+    if (summary.recounted_windows !== (this.#recounted ?? summary.recounted_windows)) this.#takeRecounts();
+    this.#recounted = summary.recounted_windows;
+  }
+
+  #takeRecounts() {
+    if (this.view.job.recounts !== 'off' && [...this.#windows.values()].some(window => qualityOf(window) !== 'exact' && !window.recounted)) this.#fetch();
+  }
+
+  #question() {
+    const { fromMs } = this.view.period;
+    const range = this.endMs ? { from: Math.max(fromMs, this.endMs - RANGES.get(this.range)), to: this.endMs } : { last: this.range };
+    return { ...range, ...(!this.query.group_by.includes('recounts') && { recounts: true }) };
+  }
+
+  async #fetch() {
+    this.#hasHistory = true;
+    try {
+      const history = await this.view.ask('history', this.#question());
+      history.windows.forEach(past => this.#windows.set(past.window_end, past));
+    } catch (problem) {
+      // The live windows are still worth drawing. Unless the refusal is final, the next asks again.
+      this.#hasHistory = problem.final;
+      if (this.endMs) fill(this.#table, element('p.soft', null, problem.message));
+      else if (problem.final) toast(problem.message);
     }
     if (!this.view.signal.aborted) this.#draw();
   }
 
-  #nameOf(row) {
-    return this.view.splitBy.map(field => words.valueName(row.group[field])).join(' · ') || 'All';
+  /** The rows that the charts show. */
+  #download() {
+    const { view } = this;
+    const chosen = [...this.#windows.values()].flatMap(window => window.rows).find(row => view.partName(row) === this.focus);
+    if (this.focus !== null && !chosen) return toast(`No events were seen in ${this.focus} in these windows.`);
+    const filter = Object.entries(chosen?.group ?? {}).map(([field, value]) => [`group.${field}`, value ?? '']);
+    view.download('history', { ...view.filter, ...Object.fromEntries(filter), ...this.#question() }, this.query.name);
   }
 
   #draw() {
-    const latest = this.latest();
+    const latest = this.#latest();
+    if (!latest) return void fill(this.subtitle, this.endMs && `Up to ${words.day(this.endMs)}, ${words.clock(this.endMs)}`);
     const earliestMs = latest.window_end - RANGES.get(this.range);
     for (const end of this.#windows.keys()) if (end < earliestMs) this.#windows.delete(end);
     const ends = [];
     for (let end = Math.min(...this.#windows.keys()); end <= latest.window_end; end += this.query.window.slide_ms) ends.push(end);
     const windows = ends.map(end => this.#windows.get(end));
-    const rowsByName = windows.map(window => new Map(window?.rows.map(row => [this.#nameOf(row), row])));
+    const rowsByName = windows.map(window => new Map(window?.rows.map(row => [this.view.partName(row), row])));
     const names = this.#largest(windows);
     const shown = this.focus === null ? names : [this.focus];
     const colorOf = name => seriesColor(Math.max(0, names.indexOf(name)));
@@ -87,7 +120,7 @@ export class RecentWindows {
         ({ name, color: colorOf(name), bounds: windows.map((window, i) => boundIn(this.query, window, rowsByName[i].get(name), measure)) })));
     }
     const rows = rowsOf(latest);
-    fill(this.subtitle, `Latest window, to ${words.clock(latest.window_end)} `, words.badges(rows), words.because(rows),
+    fill(this.subtitle, `${this.endMs ? 'Last' : 'Latest'} window, to ${words.clock(latest.window_end)} `, words.badges(rows), words.because(rows),
       latest.events_late > 0 && ` ${words.whole(latest.events_late)} event(s) came too late for their windows.`);
     fill(this.#strip, windows.map((window, i) => stripCell(window, ends[i])));
     this.#drawTable(latest, name => (names.includes(name) ? colorOf(name) : 'transparent'));
@@ -97,7 +130,7 @@ export class RecentWindows {
   #largest(windows) {
     const sizes = new Map();
     for (const row of windows.flatMap(window => window?.rows ?? [])) {
-      sizes.set(this.#nameOf(row), (sizes.get(this.#nameOf(row)) ?? 0) + this.#size(row));
+      sizes.set(this.view.partName(row), (sizes.get(this.view.partName(row)) ?? 0) + this.#size(row));
     }
     return [...sizes].sort((a, b) => b[1] - a[1]).slice(0, MOST_LINES).map(([name]) => name).sort();
   }
@@ -110,11 +143,11 @@ export class RecentWindows {
     const { measures } = this.query;
     const place = row => (this.rank ? row.measures[this.rank.name].estimate : -this.#size(row));
     const rows = [...latest.rows].sort((a, b) => place(a) - place(b)).slice(0, MOST_ROWS).map(row => {
-      const name = this.#nameOf(row);
+      const name = this.view.partName(row);
       const focused = name === this.focus;
       return element(focused ? 'tr.focused' : 'tr', null, cells(
         element('a', { href: link({ focus: focused ? undefined : name }) },
-          element('span.swatch', { style: { background: colorOf(name) } }), name),
+          element('span.swatch', { style: { background: colorOf(name) } }), words.short(name)),
         ...measures.map(measure => words.figure(measure, row.measures[measure.name])),
         [words.badge(words.qualityOf([row]), words.because([row])), row.uncertain && words.badge('uncertain')]));
     });
@@ -142,9 +175,14 @@ function rowsOf(window) {
   return window.rows.length ? window.rows : [{ ...window, basis: certain ? 'exact' : 'extrapolated' }];
 }
 
+function qualityOf(window) {
+  const quality = words.qualityOf(rowsOf(window));
+  return window.recounted && quality === 'exact' ? 'recounted' : quality;
+}
+
 function stripCell(window, endMs) {
   if (!window) return element('span', { title: `${words.clock(endMs)}: not published yet` });
-  const quality = words.qualityOf(rowsOf(window));
+  const quality = qualityOf(window);
   return element(`span.${quality}${window.late ? '.was-late' : ''}`,
     { title: `${words.clock(endMs)}: ${quality}${window.late ? ', late' : ''}` });
 }

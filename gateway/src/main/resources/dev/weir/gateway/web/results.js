@@ -1,21 +1,37 @@
 // The manager's view: one value of the first group field (a campaign), split by the rest (regions).
 // One stream feeds all that changes with each window. The past is fetched when the view opens.
-import { follow, get, pause, request } from './api.js';
+import { follow, get, now, pause, request } from './api.js';
 import { breakdowns } from './breakdowns.js';
-import { choices, element, fill, link, loading, notice, showConnection, showTrouble, toast } from './dom.js';
+import { Comparison } from './comparison.js';
+import { element, fill, link, loading, notice, showConnection, showTrouble, toast } from './dom.js';
 import { Leaders, find } from './leaders.js';
+import { Parts } from './parts.js';
+import { Period, ownZone } from './period.js';
 import { RecentWindows } from './recent.js';
 import { RunningTotal } from './running.js';
 import * as words from './words.js';
 
-const PERIODS = new Map([['today', 'Today'], ['1h', '1 h'], ['6h', '6 h'], ['24h', '24 h']]);
-
-const zone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
+/** With the picked one, as many as there are colours. */
+const MOST_COMPARED = 7;
 
 export async function showResults(root, job, query, params, signal) {
+  // “Today” must be the same day for whoever is sent the address.
+  if (!params.has('tz')) {
+    params.set('tz', ownZone());
+    history.replaceState(null, '', link({ tz: ownZone() }));
+  }
+  let period;
+  try {
+    period = new Period(params);
+  } catch ({ message }) {
+    showConnection('waiting');
+    return void fill(root, notice('This link is not right', message,
+      element('a.follow', { href: link({ tz: undefined, from: undefined, to: undefined }) }, 'Show today')));
+  }
+  words.useZone(period.zone);
   while (query.group_by.length && !query.selective && !params.has('pick') && !signal.aborted) {
     try {
-      const rows = await largestLately(query, signal);
+      const rows = await largestLately(query, period, signal);
       showConnection('live');
       if (rows.length) return location.replace(link({ pick: rows[0].group[query.group_by[0]] ?? '' }));
       fill(root, notice('No events yet', 'Windows are closing, but they have been empty. Results appear here as soon as there are some.'));
@@ -26,13 +42,13 @@ export async function showResults(root, job, query, params, signal) {
     }
     await pause(1500);
   }
-  if (!signal.aborted) show(root, new View(job, query, params, signal));
+  if (!signal.aborted) show(root, new View(job, query, params, period, signal));
 }
 
 /** The shortest of these ranges that has events is the cheapest to ask about. */
-async function largestLately(query, signal) {
-  for (const last of ['1m', 'today', '24h']) {
-    const { rows } = await find(query, { last, tz: zone(), top: 1 }, signal);
+async function largestLately(query, period, signal) {
+  for (const range of [{ last: '1m' }, period.params, { last: '24h' }]) {
+    const { rows } = await find(query, { ...range, top: 1 }, signal);
     if (rows.length) return rows;
   }
   return [];
@@ -40,18 +56,24 @@ async function largestLately(query, signal) {
 
 /** What the address asks for, and how the parts of the page ask the gateway about it. */
 class View {
-  constructor(job, query, params, signal) {
-    Object.assign(this, { job, query, params, signal });
+  constructor(job, query, params, period, signal) {
+    Object.assign(this, { job, query, params, period, signal });
     // HAVING or a top-N has chosen the rows already, so they are shown together.
     [this.field, ...this.splitBy] = query.selective ? [undefined, ...query.group_by] : query.group_by;
     this.pick = params.get('pick');
-    this.period = PERIODS.has(params.get('period')) ? params.get('period') : 'today';
+    this.compared = [...new Set(params.getAll('compare'))].filter(value => value !== this.pick).slice(0, MOST_COMPARED);
+    this.canCompareMore = this.compared.length < MOST_COMPARED;
     this.filter = this.field ? { [`group.${this.field}`]: this.pick } : {};
     this.totalled = query.measures.filter(measure => measure.has_total);
   }
 
   path(question) {
     return `queries/${this.query.name}/${question}`;
+  }
+
+  /** What a row is called among those of the picked value. */
+  partName(row) {
+    return this.splitBy.map(field => words.valueName(row.group[field])).join(' · ') || 'All';
   }
 
   /** Asks about the picked value. */
@@ -61,7 +83,7 @@ class View {
 
   async download(question, params, name) {
     try {
-      const response = await request(this.path(question), { ...params, format: 'csv' });
+      const response = await request(this.path(question), { ...params, format: 'currency_csv' });
       const href = URL.createObjectURL(await response.blob());
       element('a', { href, download: `${name}.csv` }).click();
       setTimeout(() => URL.revokeObjectURL(href), 60_000);
@@ -81,35 +103,43 @@ function show(root, view) {
   const subtitle = element('p.soft', null, 'Loading…');
   const running = view.totalled.length ? new RunningTotal(view) : null;
   const leaders = field ? new Leaders(view) : null;
+  const parts = running && field && view.splitBy.length ? new Parts(view) : null;
+  const comparison = running && field && view.compared.length ? new Comparison(view) : null;
   const recent = new RecentWindows(view, subtitle);
   fill(root, element('div.stack', null,
     element('div.title', null,
       element('div', null,
-        element('h1', null, field ? `${words.label(field)} ${pick || '(none)'}` : words.label(query.name)), subtitle),
-      running && choices('Period', PERIODS, view.period, period => link({ period })),
+        element('h1', null, field ? `${words.label(field)} ${words.short(pick || '(none)')}` : words.label(query.name)), subtitle),
+      running && view.period.choices(),
       element('button', { id: 'copy', onclick: copyLink }, 'Copy link')),
+    view.period.form(),
     element(running && leaders ? 'div.split' : 'div', null, running?.node, leaders?.node),
+    running && element('div.columns.totals', null, comparison?.node, parts?.node),
     recent.nodes,
     breakdowns(view)));
 
   let connected = false;
+  let endMs;
   const showFreshness = () => {
     if (!connected) return;
-    const endMs = recent.latest()?.window_end;
-    const stalled = Date.now() - endMs > 3 * query.window.slide_ms + query.window.lateness_ms + query.deadline_ms;
+    const stalled = now() - endMs > 3 * query.window.slide_ms + query.window.lateness_ms + query.deadline_ms;
     showConnection(stalled ? 'waiting' : 'live', stalled && `Connected, but no window has been completed since ${words.clock(endMs)}.`);
     if (!endMs) fill(subtitle, 'Waiting for the first window');
   };
   view.every(2000, showFreshness);
-  const [stream, params] = query.selective ? ['stream', {}] : ['dashboard', { ...(field && { pick }), last: view.period, tz: zone() }];
+  const [stream, params] = query.selective ? ['stream', {}] : ['dashboard', { ...(field && { pick }), ...view.period.params }];
   follow(view.path(stream), params, view.signal, {
     onOpen: () => {
       connected = true;
       showFreshness();
     },
     onEvent: (name, data) => {
-      if (name === 'window') recent.receive(data).then(showFreshness);
-      if (name === 'summary') [running, leaders].forEach(part => part?.receive(data));
+      if (name === 'window') {
+        endMs = Math.max(endMs ?? 0, data.window_end);
+        recent.receive(data).then(showFreshness);
+      }
+      if (name === 'summary') [running, leaders, parts, comparison].forEach(part => part?.receive(data));
+      if (name === 'summary' && !data.error) recent.receiveRecounts(data);
     },
     onTrouble: problem => {
       connected = false;

@@ -1,9 +1,8 @@
 // The total so far: its figure and range, how it grew, what it rests on, and Weir's audit of itself.
 import { Chart, seriesColor } from './chart.js';
+import { Curves } from './curves.js';
 import { element, fill } from './dom.js';
 import * as words from './words.js';
-
-const MINUTE_MS = 60_000;
 
 const WINDOW_KINDS = [
   ['exact', 'exact', 'Every event was counted at the time.'],
@@ -21,18 +20,15 @@ export class RunningTotal {
   #makeUp = element('div.make-up');
   #audit = element('p.audit');
   #budgetShare = element('small');
-  #points = [];
   #summary;
-  /** What the points were fetched for. Recounts and a new start change the curve's past. */
-  #fetchedFor;
-  #nextFetchMs = 0;
 
   constructor(view) {
     this.view = view;
     [this.measure, ...this.otherMeasures] = view.totalled;
     this.unit = words.unitOf(this.measure);
     this.chart = new Chart({ ...this.unit, height: 215 }, view.signal);
-    this.budgetKey = view.period === 'today' && this.unit.money && `budget ${view.query.name} ${view.pick}`;
+    this.curves = new Curves(view, [view.filter], () => this.#draw());
+    this.budgetKey = view.period.name === 'today' && this.unit.money && `budget ${view.query.name} ${view.pick}`;
     fill(this.#title, words.label(this.measure.name));
     this.node = element('section.card.running', null,
       element('div.headline', null,
@@ -53,12 +49,12 @@ export class RunningTotal {
     this.#summary = summary;
     const { total } = summary;
     // A name that is misspelt must not look like a campaign that has spent nothing.
-    const unknown = !summary.pick_seen && total.basis === 'exact';
+    const unknown = !summary.windows || (!summary.pick_seen && total.basis === 'exact');
     const bound = total.measures[this.measure.name];
     const quality = words.qualityOfBound(bound, total, this.view.query.target);
-    fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period, summary)}`);
+    fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period.name, summary)}`);
     fill(this.#figure, unknown ? '–' : words.estimate(this.measure, bound));
-    fill(this.#range, unknown
+    fill(this.#range, !summary.windows ? 'The job has no window in this period.' : unknown
       ? `No such ${words.noun(this.view.field)} has events in this period. Check its spelling, capitals included.`
       : [words.badge(quality), this.#rangeInWords(bound, summary)]);
     const inexact = Object.values(total.measures).some(each => each.low !== each.high);
@@ -70,10 +66,9 @@ export class RunningTotal {
     fill(this.#others, !unknown && this.otherMeasures.map(measure => element('div', null,
       element('dt', null, words.label(measure.name)), element('dd', null, words.figure(measure, total.measures[measure.name])))));
     fill(this.#makeUp, makeUp(summary));
-    fill(this.#audit, words.audit(summary.audit, words.period(this.view.period, summary))).classList.toggle('alarm', summary.audit.alarm);
-    if (this.#points[0]?.to === summary.from && this.#points.at(-1).to < summary.to) this.#points.push({ ...total, to: summary.to });
-    this.#draw();
-    this.#fetchCurve(summary);
+    this.#audit.hidden = !summary.audit;
+    fill(this.#audit, summary.audit && words.audit(summary.audit, words.period(this.view.period.name, summary))).classList.toggle('alarm', Boolean(summary.audit?.alarm));
+    this.curves.receive(summary, [total]);
   }
 
   /** None while it is a guess or a worst case, since nobody could plan on that. */
@@ -97,40 +92,19 @@ export class RunningTotal {
       + (pace ? ` Plan on ${full(pace)}.` : '');
   }
 
-  /** At most about once a minute, and at a different moment in each tab. */
-  async #fetchCurve(summary) {
-    const wanted = `${summary.from} ${summary.recounted_windows} ${summary.open_windows} ${summary.missing_windows}`;
-    const gap = this.#points.at(-1)?.to - this.#points.at(-2)?.to > 15 * MINUTE_MS;
-    if ((wanted === this.#fetchedFor && !gap) || Date.now() < this.#nextFetchMs) return;
-    const first = this.#nextFetchMs === 0;
-    this.#nextFetchMs = Date.now() + MINUTE_MS * (0.5 + Math.random());
-    if (!first) await new Promise(resolve => setTimeout(resolve, Math.min(MINUTE_MS, this.view.query.window.slide_ms) * Math.random()));
-    const { from, to } = summary;
-    const step = to - from > 60 * MINUTE_MS ? '15m' : to - from > 20 * MINUTE_MS ? '1m' : `${Math.ceil(this.view.query.window.slide_ms / 1000)}s`;
-    try {
-      const { points } = await this.view.ask('cumulative', { from, to, step });
-      const zero = { estimate: 0, low: 0, high: 0 };
-      this.#points = [{ to: from, measures: { [this.measure.name]: zero } }, ...points];
-      if (this.#summary.from === from && this.#summary.to > to) this.#points.push({ ...this.#summary.total, to: this.#summary.to });
-      this.#fetchedFor = wanted;
-      this.#draw();
-    } catch {
-      this.#nextFetchMs = 1; // The next summary asks again.
-    }
-  }
-
   #draw() {
     const budget = this.#budget();
     const least = this.#summary?.total.measures[this.measure.name].low ?? 0;
     const spent = this.#pace() ?? least;
     const shares = new Set([least, spent].map(amount => words.percent(amount / budget)));
     fill(this.#budgetShare, budget > 0 && `${[...shares].join(' to ')} spent`).classList.toggle('alarm', spent > budget);
-    if (!this.#points.length) return;
-    const bounds = this.#points.map(point => point.measures[this.measure.name]);
+    const { points, refusal } = this.curves;
+    if (!points.length || !this.#summary.pick_seen) return this.chart.clear(refusal);
+    const bounds = points.map(point => point.bounds[0]);
     const lines = [{ name: `${words.label(this.measure.name)} so far, with its range`, color: seriesColor(0), bounds }];
     // A far-off budget would flatten the curve.
     if (budget > 0 && budget < 4 * spent) lines.push({ name: 'Budget', color: seriesColor(4), values: bounds.map(() => budget), dashed: true });
-    this.chart.draw(this.#points.map(point => point.to), lines);
+    this.chart.draw(points.map(point => point.to), lines);
   }
 
   /** In the measure's own unit. Weir knows no budgets, so this browser remembers it. */

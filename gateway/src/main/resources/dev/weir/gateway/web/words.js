@@ -1,4 +1,5 @@
 // Turns the job's names and numbers into something a person reads.
+import { now } from './api.js';
 import { element } from './dom.js';
 
 const ABBREVIATIONS = new Map([['ctr', 'click rate']]);
@@ -16,6 +17,9 @@ export const noun = name => ABBREVIATIONS.get(name) ?? name.replace(/_id$/, '').
 export const label = name => noun(name).replace(/^./, first => first.toUpperCase());
 export const plural = word => word.replace(/([^aeiou])y$/, '$1ie').replace(/(s|x|ch)$/, '$1e') + 's';
 export const valueName = value => (value === null ? '(none)' : String(value));
+
+/** A very long name loses its middle, since names tend to differ at their ends. */
+export const short = name => (name.length > 60 ? `${name.slice(0, 30)}…${name.slice(-29)}` : name);
 
 const number = options => new Intl.NumberFormat(undefined, options).format;
 export const whole = number({ maximumFractionDigits: 0 });
@@ -35,7 +39,17 @@ export function windows({ kind, size_ms: sizeMs, slide_ms: slideMs, event_time: 
   return eventTime ? `${shape}, by the events’ own times` : shape;
 }
 
-export const clock = ms => new Date(ms).toLocaleTimeString([], { hourCycle: 'h23' });
+let timeZone;
+
+/** All times are told in this zone from now on. */
+export const useZone = zone => (timeZone = zone);
+
+/** A date whose fields in the browser's zone are those of a time in the page's, as uPlot wants. */
+export const shifted = ms => uPlot.tzDate(new Date(ms), timeZone);
+
+export const clock = ms => new Date(ms).toLocaleTimeString([], { timeZone, hourCycle: 'h23' });
+export const minute = ms => new Date(ms).toLocaleTimeString([], { timeZone, timeStyle: 'short', hourCycle: 'h23' });
+export const day = ms => new Date(ms).toLocaleDateString([], { timeZone, month: 'short', day: 'numeric' });
 
 let money;
 
@@ -78,8 +92,7 @@ export function whenExact({ recounts }, { exact_by: exactBy }) {
   if (recounts === 'off') return 'This job makes no recounts, so it will stay an estimate.';
   if (recounts !== 'all') return 'It will narrow when its least certain windows are recounted.';
   if (!exactBy) return 'It will be exact once Weir has spare capacity to recount, which is usually within minutes of a burst’s end.';
-  const minute = new Date(Math.ceil(exactBy / 60_000) * 60_000);
-  return `Weir is recounting, and it should be exact by ${minute.toLocaleTimeString([], { timeStyle: 'short', hourCycle: 'h23' })}.`;
+  return `Weir is recounting, and it should be exact by ${minute(Math.ceil(exactBy / 60_000) * 60_000)}.`;
 }
 
 /** The wider arm of a bound; nothing if it is exact. */
@@ -108,11 +121,12 @@ export const figure = (measure, bound) => (isUnknown(measure, bound)
     estimate(measure, bound), margin(measure, bound) && element('small', null, margin(measure, bound))));
 
 /** Which stretch of time a summary covers, such as "today" or "since 14:15". */
-export function period(asked, { from, clipped }) {
-  if (asked === 'today' && !clipped) return 'today';
-  const start = new Date(from);
-  const time = start.toLocaleTimeString([], { timeStyle: 'short', hourCycle: 'h23' });
-  return `since ${time}${start.toDateString() === new Date().toDateString() ? '' : ' yesterday'}`;
+export function period(asked, { from, to, clipped }) {
+  const named = { today: 'today', yesterday: 'yesterday', month: 'this month' }[asked];
+  if (named && (!clipped || from >= to)) return named;
+  const time = ms => (ms % 60_000 ? clock : minute)(ms);
+  const dated = (ms, besideMs) => (day(ms) === day(besideMs) ? time(ms) : `${day(ms)}, ${time(ms)}`);
+  return asked === 'custom' || asked === 'yesterday' ? `from ${day(from)}, ${time(from)} to ${dated(to, from)}` : `since ${dated(from, now())}`;
 }
 
 /** How often the bounds held, among the windows that were later counted exactly. */
@@ -151,6 +165,7 @@ export const badges = rows =>
 export function glossary(query) {
   const meanings = {
     exact: 'Every event was counted. There is no error.',
+    recounted: 'Estimated at the time, and counted exactly from the log since.',
     sampled: `Every event was seen, and a random sample was read in full. The truth is in the band at least ${percent(query.confidence)} of the time.`,
     extrapolated: `Some events were skipped unseen. The band makes the same promise, if they were like the ones that were read.`,
     degraded: `The band is wider than ±${percent(query.target)}, or events were missing. Go by the band, not the line.`,

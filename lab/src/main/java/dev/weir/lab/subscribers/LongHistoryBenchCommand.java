@@ -106,7 +106,9 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
 
   /** Gives the number of wrong answers. */
   private int time(GatewayProcess gateway, LongHistory history, long launchedNs) throws Exception {
-    var clients = new PacedTotalsClients(gateway.port(), groups / LongHistory.REGIONS, history, text -> say("Wrong: %s", text));
+    var clients =
+        new PacedTotalsClients(
+            gateway.port(), groups / LongHistory.REGIONS, history, text -> say("Wrong: %s", text));
     // A zone in which the day is nearly over, so that today is as long as it gets.
     int hours = Math.floorMod(22 - (int) (publishedToMs / 3_600_000 % 24) + 12, 24) - 12;
     String today = "last=today&tz=" + ZoneOffset.ofHours(hours).getId().replace("+", "%2B");
