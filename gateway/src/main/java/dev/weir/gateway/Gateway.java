@@ -148,7 +148,7 @@ public final class Gateway implements AutoCloseable {
     JobHistory known = history.get();
     JobManifest manifest = known.first();
     Job job = known.job(manifest);
-    ResultStore store = ResultStore.of(known, new StoreRoom(options.historyBytes(), disk));
+    ResultStore store = ResultStore.of(known, StoreRoom.inLargerOf(options.historyBytes(), disk));
     store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();

@@ -1,5 +1,7 @@
 package dev.weir.gateway;
 
+import dev.weir.gateway.store.StoreRoom;
+import dev.weir.gateway.table.DiskCache;
 import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -47,6 +49,18 @@ class MemoryLimitsTest {
   @AfterEach
   void stop() {
     served.close();
+  }
+
+  @Test
+  void aDiskLimitThatIsBelowTheHeapsBudgetIsKept(@TempDir Path folder) {
+    DiskCache disk = new DiskCache(folder, 1 << 20);
+    var small = new ResultStore(Log.JOB, 1, Log.START, StoreRoom.inLargerOf(BUDGET_BYTES, disk));
+
+    IntStream.range(0, 3).forEach(n -> small.add(log.window(n, 0).row("c", "east", 1).commit()));
+    small.tidy();
+
+    assertThat(small.bytes()).isPositive();
+    assertThat(disk.fileBytes()).isZero();
   }
 
   @Test

@@ -282,7 +282,7 @@ final class ResultsApi {
   }
 
   private List<String> totalled(Query query) {
-    TotalsRules rules = new TotalsRules(job, query);
+    TotalsRules rules = store.rulesOfSaved(store.keyOf(query));
     if (rules.names().isEmpty()) {
       throw ApiError.badRequest(rules.whyNone());
     }

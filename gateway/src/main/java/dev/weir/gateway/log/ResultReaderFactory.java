@@ -23,10 +23,24 @@ final class ResultReaderFactory {
 
   private final ResultStore store;
   private final JobHistoryFollower history;
+  private final long unwantedToMs;
 
   ResultReaderFactory(ResultStore store, JobHistoryFollower history) {
+    this(store, history, Long.MIN_VALUE);
+  }
+
+  private ResultReaderFactory(ResultStore store, JobHistoryFollower history, long unwantedToMs) {
     this.store = store;
     this.history = history;
+    this.unwantedToMs = unwantedToMs;
+  }
+
+  /**
+   * Its readers may leave out the windows that end by a time. A search by time can land far before
+   * those that are wanted, if the job began in the past.
+   */
+  ResultReaderFactory wantingWindowsAfter(long timeMs) {
+    return new ResultReaderFactory(store, history, timeMs);
   }
 
   CommittedResultReader open(
@@ -51,7 +65,7 @@ final class ResultReaderFactory {
         .map(
             job ->
                 new ShardResultParser(job, version, topic, shard, store.room().disk())
-                    .limitedTo(mostBytes));
+                    .limitedTo(mostBytes).passingOverBlocksTo(unwantedToMs));
   }
 
   StragglerNoticeReader openNotices(KafkaSettings kafka) {

@@ -80,6 +80,7 @@ public final class ShardResultParser {
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private long lastTornOffset = -1;
   private long mostBytes = Long.MAX_VALUE;
+  private long unwantedToMs = Long.MIN_VALUE;
 
   private final ResultRecordReader reader;
   private final Records records = new Records();
@@ -128,6 +129,12 @@ public final class ShardResultParser {
     return this;
   }
 
+  /** Saves sorting the rows of the blocks that end by a time, and so leaves their results out. */
+  ShardResultParser passingOverBlocksTo(long timeMs) {
+    unwantedToMs = timeMs;
+    return this;
+  }
+
   /**
    * Reads one record. Kinds, queries and fields that this job does not know are passed over.
    *
@@ -153,7 +160,7 @@ public final class ShardResultParser {
 
   private void addBlock(ResultBlock block, long offset) throws IOException {
     String query = block.heading().query();
-    if (!queries.containsKey(query)) {
+    if (!queries.containsKey(query) || block.heading().endMs() <= unwantedToMs) {
       return;
     }
     if (!block.fits(job, job.query(query))) {

@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * The sums of some aggregates over those windows of a range that have exact rows, for a bill. Each
+ * The sums and extremes of some aggregates over those windows of a range that have exact rows, for a bill. Each
  * method may throw an {@link UnanswerableException} that can read what it needs, and may then be
  * called again. For one thread, while the store is not changing.
  */
@@ -35,7 +35,7 @@ public final class ExactSums {
   private static final class Version {
     final QueryResultHistory history;
 
-    /** For each aggregate, this version's slot. */
+    /** For each aggregate, this version's slot, or its place among the extremes. */
     final int[] slots;
 
     final List<WholePeriod> wholes = new ArrayList<>();
@@ -54,11 +54,13 @@ public final class ExactSums {
   private final List<Version> versions = new ArrayList<>();
   private final List<Stretch> covered = new ArrayList<>();
   private final Stretch range;
+  private final List<Aggregate> aggregates;
 
   /** The aggregates are those of this version of the query. */
   public ExactSums(ResultStore store, Query query, List<Aggregate> aggregates, Stretch range) {
     this.store = store;
     this.range = range;
+    this.aggregates = aggregates;
     lineage = store.catalog().lineage(query);
     QueryResultHistory asked = store.catalog().history(query);
     for (QueryResultHistory history : lineage.versions()) {
@@ -77,6 +79,9 @@ public final class ExactSums {
 
   private static int slotIn(
       QueryResultHistory history, QueryResultHistory asked, Aggregate aggregate) {
+    if (!aggregate.isSum()) {
+      return history.rules().extremes().indexOf(asked.job(), aggregate);
+    }
     int slot = asked.rules().slotOf(aggregate);
     SlotSource source = slot < 0 ? null : SlotSource.best(history, asked, slot);
     return source != null && source.isSame() ? source.slot() : -1;
@@ -207,7 +212,7 @@ public final class ExactSums {
 
   /**
    * Once all is added, gives each group's sums under each version, in whole units and with NaN for
-   * null. It stops and returns false at one that is too large for results to hold exactly.
+   * null. It stops and returns false at one that results or rollups do not hold exactly.
    */
   public boolean forEachGroup(BiConsumer<GroupKeyValues, double[]> receiver) {
     for (Version version : versions) {
@@ -217,9 +222,12 @@ public final class ExactSums {
         version.sums.addRow(sums, rules.noCeilings(), row);
         double[] units = new double[version.slots.length];
         for (int index = 0; index < units.length; index++) {
-          ServedBound sum = rules.sum(sums, version.slots[index]);
-          units[index] = sum.estimate();
-          if (!sum.isNull() && !(sum.isExact() && sum.low() == Math.rint(sum.low()))) {
+          int slot = version.slots[index];
+          units[index] =
+              aggregates.get(index).isSum()
+                  ? unitsOf(rules.sum(sums, slot))
+                  : rules.extremes().unitsOf(version.sums.extremeMark(row, slot), slot);
+          if (Double.isInfinite(units[index])) {
             return false;
           }
         }
@@ -227,5 +235,11 @@ public final class ExactSums {
       }
     }
     return true;
+  }
+
+  private static double unitsOf(ServedBound sum) {
+    return sum.isNull() || (sum.isExact() && sum.low() == Math.rint(sum.low()))
+        ? sum.estimate()
+        : Double.POSITIVE_INFINITY;
   }
 }

@@ -1,5 +1,13 @@
 package dev.weir.gateway.store;
 
+import java.time.Instant;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import dev.weir.gateway.table.PageSpace;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +27,8 @@ import java.util.stream.Stream;
  */
 final class MergedRuns {
 
+  private static final Logger LOG = LoggerFactory.getLogger(MergedRuns.class);
+
   private static final int MOST_RUNS = 64;
 
   /** So many periods are read from Kafka and merged at a time. */
@@ -26,12 +36,25 @@ final class MergedRuns {
 
   private record Key(TotalsRules rules, long startMs) {}
 
-  /** The first stretch is the one table of exact sums. The others are the periods' own. */
-  private record Run(Set<WholePeriod.Id> periods, List<List<Rollup>> stretches) {
-    static final Run NONE = new Run(Set.of(), List.of(List.of()));
+  /**
+   * @param exact the one table of exact sums, unless it has no period
+   * @param inexact each period's own rollups, by its start
+   */
+  private record Run(
+      Set<WholePeriod.Id> periods, List<Rollup> exact, SortedMap<Long, List<List<Rollup>>> inexact) {
+    static final Run NONE = new Run(Set.of(), List.of(), Collections.emptySortedMap());
+
+    List<List<Rollup>> stretches() {
+      return Stream.concat(Stream.of(exact), inexact.values().stream().flatMap(List::stream))
+          .toList();
+    }
+
+    boolean isExact() {
+      return inexact.values().stream().allMatch(List::isEmpty);
+    }
 
     long bytes() {
-      return stretches.stream().flatMap(List::stream).mapToLong(Rollup::bytes).sum();
+      return stretches().stream().flatMap(List::stream).mapToLong(Rollup::bytes).sum();
     }
   }
 
@@ -55,15 +78,19 @@ final class MergedRuns {
       wanted.put(key, settled);
     }
     periods.removeIf(period -> run.periods.contains(period.id()));
-    return run.stretches;
+    return run.stretches();
   }
 
+  /** The longest that has none but these periods. A run that is all exact serves other starts too. Any other would change the order in which bounds are added, and so their last digits. */
   private synchronized Run usable(Key key, List<WholePeriod> periods) {
-    Run run = leastRecentFirst.getOrDefault(key, Run.NONE);
-    return periods.stream().map(WholePeriod::id).filter(run.periods::contains).count()
-            == run.periods.size()
-        ? run
-        : Run.NONE;
+    Set<WholePeriod.Id> ids = periods.stream().map(WholePeriod::id).collect(Collectors.toSet());
+    return leastRecentFirst.entrySet().stream()
+        .filter(each -> each.getKey().rules.equals(key.rules))
+        .filter(each -> each.getKey().equals(key) || each.getValue().isExact())
+        .filter(each -> ids.containsAll(each.getValue().periods))
+        .max(Comparator.comparingInt(each -> each.getValue().periods.size()))
+        .map(each -> leastRecentFirst.get(each.getKey()))
+        .orElse(Run.NONE);
   }
 
   /** Makes or extends one of the runs that are wanted, and says whether there was one. */
@@ -80,6 +107,7 @@ final class MergedRuns {
       List<WholePeriod> some = more.subList(from, Math.min(more.size(), from + PERIODS_PER_MERGE));
       run = extended(next.getKey().rules, run, some, archive.read(some), scratch, space);
     }
+    LOG.debug("Merged {} periods into the {} from {}", more.size(), merged.size(), Instant.ofEpochMilli(next.getKey().startMs));
     put(next.getKey(), run, mostBytes);
     return true;
   }
@@ -91,25 +119,25 @@ final class MergedRuns {
       List<PeriodRollups> rollups,
       PageSpace scratch,
       PageSpace space) {
-    List<List<Rollup>> stretches = new ArrayList<>(run.stretches);
-    stretches.set(
-        0,
-        List.of(
-            PeriodRollups.exactSum(rules, run.stretches.get(0), rollups, scratch).merged(space)));
-    for (PeriodRollups period : rollups) {
-      Stream.of(Certainty.ESTIMATED, Certainty.OPEN)
-          .map(period::of)
-          .filter(its -> !its.isEmpty())
-          .forEach(stretches::add);
-    }
     Set<WholePeriod.Id> ids = new HashSet<>(run.periods);
-    periods.forEach(period -> ids.add(period.id()));
-    return new Run(ids, stretches);
+    SortedMap<Long, List<List<Rollup>>> inexact = new TreeMap<>(run.inexact);
+    for (int index = 0; index < periods.size(); index++) {
+      ids.add(periods.get(index).id());
+      inexact.put(
+          periods.get(index).id().startMs(),
+          Stream.of(Certainty.ESTIMATED, Certainty.OPEN)
+              .map(rollups.get(index)::of)
+              .filter(its -> !its.isEmpty())
+              .toList());
+    }
+    Rollup exact = PeriodRollups.exactSum(rules, run.exact, rollups, scratch).merged(space);
+    return new Run(ids, List.of(exact), inexact);
   }
 
+  /** The one that starts last, since the others may then build on it. */
   private synchronized Map.Entry<Key, List<WholePeriod>> takeWanted() {
     return wanted.keySet().stream()
-        .findFirst()
+        .max(Comparator.comparingLong(Key::startMs))
         .map(key -> Map.entry(key, wanted.remove(key)))
         .orElse(null);
   }

@@ -150,7 +150,7 @@ final class QueryResultHistory {
       latest = null;
     }
     periods.advanceTo(
-        nowMs, nowMs > endPositionMs, rules.slots() > 0 && facts().archive().isWritten());
+        nowMs, nowMs > endPositionMs, rules.hasRollups() && facts().archive().isWritten());
   }
 
   /** Whether it ended, and last had a result, longer ago than rows are kept. */

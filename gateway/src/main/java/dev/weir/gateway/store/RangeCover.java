@@ -124,10 +124,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
   Optional<WholePeriod> wholeQuarter(QuarterSummary quarter) {
     long startMs = quarter.startMs();
     var id = new WholePeriod.Id(startMs, QuarterHourSums.LENGTH_MS, quarter.progress());
-    boolean isSettled =
-        periods().isOld(startMs)
-            || (periods().hasPassed(startMs + QuarterHourSums.LENGTH_MS)
-                && quarter.counts().areAllExact());
+    boolean isSettled = periods().isOld(startMs) || isFullAndExact(quarter);
     return periods()
         .held(startMs)
         .filter(QuarterHourSums::hasSums)
@@ -139,6 +136,15 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
                     .quarter(startMs)
                     .filter(saved -> saved.progress() == quarter.progress())
                     .map(saved -> new WholePeriod(id, isSettled, null, saved)));
+  }
+
+  /** The clock does not tell: a backlog's windows come long after their quarter has passed. */
+  private boolean isFullAndExact(QuarterSummary quarter) {
+    long slideMs = facts.rules().schedule().slideMs();
+    long endMs = quarter.lastMs() + slideMs;
+    return endMs >= quarter.startMs() + QuarterHourSums.LENGTH_MS
+        && (quarter.counts().exact() + quarter.counts().recounted()) * slideMs
+            == endMs - quarter.firstMs();
   }
 
   /** Adds the pieces of each plan to its span. */

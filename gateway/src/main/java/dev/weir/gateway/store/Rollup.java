@@ -29,6 +29,19 @@ final class Rollup implements ShardContribution {
     ColumnarTable read(WireReader in, int fields, int width, PageSpace space);
   }
 
+  /**
+   * Each has the same groups, or is empty.
+   *
+   * @param sums a group's {@link BoundAccumulator}, then its peaks, then its {@link
+   *     #unlistedBeside}
+   * @param replicates its {@link Replicates}, if any group has some
+   * @param extremes its {@link ExtremeColumns}, if all windows were exact and those were kept
+   */
+  private record Tables(ColumnarTable sums, ColumnarTable replicates, ColumnarTable extremes) {
+    static final Tables NONE =
+        new Tables(ColumnarTable.EMPTY, ColumnarTable.EMPTY, ColumnarTable.EMPTY);
+  }
+
   /** What holds for all of its rows. */
   private record Heading(Set<String> reasons, boolean hasUnseen, UnlistedAllowance unlisted) {}
 
@@ -39,14 +52,7 @@ final class Rollup implements ShardContribution {
   /** What it is the sum of, until that is merged into the tables. */
   private final List<ShardContribution> unmerged;
 
-  /**
-   * A row holds a group's {@link BoundAccumulator}, then its peaks, then its {@link
-   * #unlistedBeside}.
-   */
-  private final ColumnarTable table;
-
-  /** The same groups' {@link Replicates}. Empty if none has any. */
-  private final ColumnarTable replicates;
+  private final Tables tables;
 
   private final int peaksColumn;
   private final int besideColumn;
@@ -56,14 +62,12 @@ final class Rollup implements ShardContribution {
       Certainty certainty,
       Heading heading,
       List<ShardContribution> unmerged,
-      ColumnarTable table,
-      ColumnarTable replicates) {
+      Tables tables) {
     this.rules = rules;
     this.certainty = certainty;
     this.heading = heading;
     this.unmerged = unmerged;
-    this.table = table;
-    this.replicates = replicates;
+    this.tables = tables;
     peaksColumn = rules.zero().length;
     besideColumn = peaksColumn + rules.slots();
   }
@@ -85,8 +89,8 @@ final class Rollup implements ShardContribution {
             .filter(term -> term.table().size() > 0 || !term.unlisted().isNone())
             .toList();
     return telling.size() == 1 && telling.get(0) instanceof Rollup only
-        ? new Rollup(rules, certainty, heading, List.of(), only.table, only.replicates)
-        : new Rollup(rules, certainty, heading, telling, ColumnarTable.EMPTY, ColumnarTable.EMPTY);
+        ? new Rollup(rules, certainty, heading, List.of(), only.tables)
+        : new Rollup(rules, certainty, heading, telling, Tables.NONE);
   }
 
   static Rollup none(TotalsRules rules, Certainty certainty) {
@@ -126,8 +130,9 @@ final class Rollup implements ShardContribution {
         certainty,
         heading,
         List.of(),
-        mergeSums(selection, space),
-        hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY);
+        new Tables(mergeSums(selection, space),
+        hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY,
+        keepsExtremes() ? mergeExtremes(selection, space) : ColumnarTable.EMPTY));
   }
 
   private List<TableMerge.Source> sourcesIn(TableMerge merge, RowSelection selection) {
@@ -210,6 +215,33 @@ final class Rollup implements ShardContribution {
         });
   }
 
+  private boolean keepsExtremes() {
+    return certainty == Certainty.EXACT && rules.extremes().size() > 0;
+  }
+
+  private ColumnarTable mergeExtremes(RowSelection selection, PageSpace space) {
+    double[] marks = new double[rules.extremes().size()];
+    TableMerge merge = new TableMerge(rules.groupFields(), marks.length, space);
+    List<TableMerge.Source> sources = sourcesIn(merge, selection);
+    return merge.run(
+        () -> {
+          for (int index = 0; index < unmerged.size(); index++) {
+            ShardContribution term = unmerged.get(index);
+            IntFunction<double[]> ofRow =
+                row -> {
+                  Arrays.setAll(marks, extreme -> term.extremeMark(row, extreme));
+                  return marks;
+                };
+            sources.get(index).combine(ofRow, 0);
+          }
+        });
+  }
+
+  @Override
+  public double extremeMark(int row, int index) {
+    return tables.extremes.size() == 0 ? Double.POSITIVE_INFINITY : tables.extremes.get(row, index);
+  }
+
   private int width() {
     return besideColumn + heading.unlisted.width();
   }
@@ -219,35 +251,35 @@ final class Rollup implements ShardContribution {
     if (!unmerged.isEmpty()) {
       throw new IllegalStateException("Its terms must be merged first");
     }
-    return table;
+    return tables.sums;
   }
 
   @Override
   public void addRow(double[] sums, double[] peaks, int row) {
-    table.addTo(sums, row);
+    tables.sums.addTo(sums, row);
     for (int slot = 0; slot < peaks.length; slot++) {
-      double peak = table.get(row, peaksColumn + slot);
+      double peak = tables.sums.get(row, peaksColumn + slot);
       peaks[slot] = peak > peaks[slot] ? peak : peaks[slot];
     }
   }
 
   @Override
   public double estimate(int row, int slot) {
-    return BoundAccumulator.estimateOrNaN(column -> table.get(row, column), slot);
+    return BoundAccumulator.estimateOrNaN(column -> tables.sums.get(row, column), slot);
   }
 
   @Override
   public boolean hasReplicates() {
-    return replicates.size() > 0 || unmerged.stream().anyMatch(ShardContribution::hasReplicates);
+    return tables.replicates.size() > 0 || unmerged.stream().anyMatch(ShardContribution::hasReplicates);
   }
 
   @Override
   public double[] addReplicates(double[] sums, int row) {
-    if (replicates.size() == 0) {
+    if (tables.replicates.size() == 0) {
       return sums;
     }
     double[] all = sums == null ? Replicates.zero(rules.slots()) : sums;
-    replicates.addTo(all, row);
+    tables.replicates.addTo(all, row);
     return all;
   }
 
@@ -260,7 +292,7 @@ final class Rollup implements ShardContribution {
   public UnlistedAllowance unlistedBeside(int row) {
     return heading.unlisted.isNone()
         ? heading.unlisted
-        : UnlistedAllowance.ofCells(rules.slots(), cell -> table.get(row, besideColumn + cell));
+        : UnlistedAllowance.ofCells(rules.slots(), cell -> tables.sums.get(row, besideColumn + cell));
   }
 
   @Override
@@ -280,7 +312,7 @@ final class Rollup implements ShardContribution {
 
   /** Without the windows that are not merged yet, which count as results. */
   long bytes() {
-    long bytes = table.bytes() + replicates.bytes() + 256;
+    long bytes = tables.sums.bytes() + tables.replicates.bytes() + tables.extremes.bytes() + 256;
     for (ShardContribution term : unmerged) {
       bytes += term instanceof Rollup earlier ? earlier.bytes() : 0;
     }
@@ -291,8 +323,11 @@ final class Rollup implements ShardContribution {
     Rollup whole = merged(PageSpace.HEAP);
     out.list(List.copyOf(heading.reasons), (reason, to) -> to.text(reason)).flag(heading.hasUnseen);
     heading.unlisted.write(out);
-    whole.table.write(out);
-    whole.replicates.write(out);
+    whole.tables.sums.write(out);
+    whole.tables.replicates.write(out);
+    if (keepsExtremes()) {
+ whole.tables.extremes.write(out);
+}
   }
 
   /** Reads what a rollup of the same query and certainty as this one wrote. */
@@ -305,7 +340,7 @@ final class Rollup implements ShardContribution {
     return read(in, space, OlderTables::read, (from, fields, width, to) -> ColumnarTable.EMPTY);
   }
 
-  private Rollup read(WireReader in, PageSpace space, TableReader sums, TableReader ofReplicates) {
+  private Rollup read(WireReader in, PageSpace space, TableReader sums, TableReader others) {
     Heading theirs =
         new Heading(
             Set.copyOf(in.list(WireReader::text)),
@@ -316,7 +351,8 @@ final class Rollup implements ShardContribution {
         certainty,
         theirs,
         List.of(),
-        sums.read(in, rules.groupFields(), width(), space),
-        ofReplicates.read(in, rules.groupFields(), Replicates.WIDTH * rules.slots(), space));
+        new Tables(sums.read(in, rules.groupFields(), width(), space),
+        others.read(in, rules.groupFields(), Replicates.WIDTH * rules.slots(), space),
+        keepsExtremes() ? others.read(in, rules.groupFields(), rules.extremes().size(), space) : ColumnarTable.EMPTY));
   }
 }

@@ -90,7 +90,7 @@ public final class RollupWriter {
   }
 
   private List<QueryResultHistory> totalled() {
-    return store.catalog().all().stream().filter(history -> history.rules().slots() > 0).toList();
+    return store.catalog().all().stream().filter(history -> history.rules().hasRollups()).toList();
   }
 
   private void index(SavedPeriod period) {

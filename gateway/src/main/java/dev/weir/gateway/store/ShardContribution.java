@@ -47,6 +47,11 @@ interface ShardContribution {
     return sums;
   }
 
+  /** A row's mark in one of the {@link ExtremeColumns}. */
+  default double extremeMark(int row, int index) {
+    return Double.POSITIVE_INFINITY;
+  }
+
   /** Whether its rows give the measure of a slot, or at least a limit to it. */
   default boolean bounds(int slot) {
     return true;
@@ -95,6 +100,11 @@ interface ShardContribution {
     @Override
     public double[] addReplicates(double[] sums, int row) {
       return result.rows().anyExtrapolated() ? totalling.addReplicates(sums, result, row) : sums;
+    }
+
+    @Override
+    public double extremeMark(int row, int index) {
+      return totalling.extremes().markOf(result.rows(), row, index);
     }
 
     @Override

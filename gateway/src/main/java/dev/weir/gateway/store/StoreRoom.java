@@ -11,6 +11,11 @@ public record StoreRoom(long heapBytes, DiskCache disk) {
 
   private static final long LEAST_ROLLUP_BYTES = 8 << 20;
 
+  /** A disk with no more room than the heap is left alone, since the tables would outgrow it. */
+  public static StoreRoom inLargerOf(long heapBytes, DiskCache disk) {
+    return new StoreRoom(heapBytes, disk.roomBytes() / 2 > heapBytes ? disk : DiskCache.NONE);
+  }
+
   /** For recent results and the day's sums. The other uses are shares of this, besides. */
   public long dayBytes() {
     return Math.max(heapBytes, disk.roomBytes() / 2);

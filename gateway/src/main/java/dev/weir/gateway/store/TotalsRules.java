@@ -60,6 +60,8 @@ public final class TotalsRules {
 
   private final List<Measure> totalled;
   private final ComputedColumns computed;
+  private final ExtremeColumns extremes;
+  private final List<String> names;
 
   public TotalsRules(Job job, Query query) {
     this(job, query, 1, 0);
@@ -75,8 +77,10 @@ public final class TotalsRules {
     columns = query.columns();
     breakdown = job.isBreakdown(query);
     z = ConfidenceConstants.stated(query.stated().confidence()).z();
+    List<ResultColumn> added = schedule.overlaps() || query.isSelective() ? List.of() : columns;
+    extremes = new ExtremeColumns(job, added);
     measureOfSlot =
-        IntStream.range(0, schedule.overlaps() || query.isSelective() ? 0 : columns.size())
+        IntStream.range(0, added.size())
             .filter(m -> columns.get(m).isAdditive())
             .toArray();
     scales = bySlot(slot -> measure(slot).scale());
@@ -91,6 +95,7 @@ public final class TotalsRules {
             .filter(m -> m.denominator().map(d -> slotOf(d) >= 0).orElse(true))
             .toList();
     computed = new ComputedColumns(job, query, aggregate -> slotOf(aggregate) >= 0);
+    names = Stream.concat(totalled.stream().map(Measure::name), computed.names().stream()).toList();
   }
 
   /** The measures that have totals. */
@@ -100,7 +105,7 @@ public final class TotalsRules {
 
   /** Of those measures, and then of the columns that are computed from their totals. */
   public List<String> names() {
-    return Stream.concat(totalled.stream().map(Measure::name), computed.names().stream()).toList();
+    return names;
   }
 
   /** Why {@link #measures} is empty, for whoever asked for a total. */
@@ -178,7 +183,15 @@ public final class TotalsRules {
       }
       exact &= rows.widest(measure) == 0;
     }
-    return exact ? Certainty.EXACT : Certainty.ESTIMATED;
+    return exact && extremes.areExactIn(rows) ? Certainty.EXACT : Certainty.ESTIMATED;
+  }
+
+  ExtremeColumns extremes() {
+    return extremes;
+  }
+
+  boolean hasRollups() {
+    return slots() > 0 || extremes.size() > 0;
   }
 
   double[] zero() {

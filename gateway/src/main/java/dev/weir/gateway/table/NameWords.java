@@ -1,5 +1,6 @@
 package dev.weir.gateway.table;
 
+import java.util.PrimitiveIterator;
 import java.util.Arrays;
 
 /** Some rows of tables, with the first two words of their names, which nearly always decide. */
@@ -25,19 +26,49 @@ final class NameWords {
     return tables[at].name(rows[at]);
   }
 
-  void add(ColumnarTable table, int row) {
-    Page page = table.pageOf(row);
-    int own = row % Page.ROWS;
-    add(table, row, page.nameLength(own), page.nameWord(own, 0), page.nameWord(own, 1));
+  /** Adds rows of a table until it has so many, or there are no more. */
+  void fill(ColumnarTable table, PrimitiveIterator.OfInt more, int most, Page.Scratch scratch) {
+    int first = size;
+    for (; size < most && more.hasNext(); size++) {
+      reserve();
+      rows[size] = more.nextInt();
+    }
+    Arrays.fill(tables, first, size, table);
+    for (int from = first, to; from < size; from = to) {
+      to = endOfRun(from, size);
+      table.pageOf(rows[from]).readNames(rows[from] % Page.ROWS, to - from, this, from, scratch);
+    }
+  }
+
+  /** Where the rows from some place on cease to adjoin in one page. */
+  int endOfRun(int from, int limit) {
+    int most = Math.min(limit, from + Page.ROWS - rows[from] % Page.ROWS);
+    if (rows[most - 1] - rows[from] == most - 1 - from) {
+      return most;
+    }
+    int to = from + 1;
+    while (rows[to] == rows[to - 1] + 1) {
+      to++;
+    }
+    return to;
+  }
+
+  void set(int at, int length, long first, long second) {
+    lengths[at] = length;
+    firsts[at] = first;
+    seconds[at] = second;
   }
 
   /** Gives its place here. */
   int add(NameWords from, int at) {
-    add(from.tables[at], from.rows[at], from.lengths[at], from.firsts[at], from.seconds[at]);
-    return size - 1;
+    reserve();
+    tables[size] = from.tables[at];
+    rows[size] = from.rows[at];
+    set(size, from.lengths[at], from.firsts[at], from.seconds[at]);
+    return size++;
   }
 
-  private void add(ColumnarTable table, int row, int length, long first, long second) {
+  private void reserve() {
     if (size == rows.length) {
       tables = Arrays.copyOf(tables, 2 * size + 8);
       rows = Arrays.copyOf(rows, tables.length);
@@ -45,13 +76,6 @@ final class NameWords {
       firsts = Arrays.copyOf(firsts, tables.length);
       seconds = Arrays.copyOf(seconds, tables.length);
     }
-    if (tables[size] != table) { // Storing a reference costs more than all the rest.
-      tables[size] = table;
-    }
-    rows[size] = row;
-    lengths[size] = length;
-    firsts[size] = first;
-    seconds[size++] = second;
   }
 
   int compare(int at, NameWords other, int otherAt) {

@@ -1,5 +1,8 @@
 package dev.weir.gateway.table;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import dev.weir.core.aggregate.GroupNames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -26,6 +29,10 @@ final class Page {
   /** So that a word can be read at any place in a name. */
   private static final int PADDING = Long.BYTES;
 
+  private static final VarHandle SHORTS = viewOf(short[].class);
+  private static final VarHandle INTS = viewOf(int[].class);
+  private static final VarHandle LONGS = viewOf(long[].class);
+
   private final ByteBuffer bytes;
   private final int rows;
   private final byte[] forms;
@@ -47,6 +54,10 @@ final class Page {
     }
     occupied = IntStream.range(0, width).filter(column -> !isZero(column)).toArray();
     namePlaces = placeOfForm(width);
+  }
+
+  private static VarHandle viewOf(Class<?> array) {
+    return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.BIG_ENDIAN);
   }
 
   private static int placeOfForm(int column) {
@@ -174,15 +185,67 @@ final class Page {
   }
 
   /**
-   * Reads a column for a stretch of a list of its table's rows, into the same stretch of values.
+   * Reads a column of some rows that adjoin. It copies them in bulk first, since each call of a
+   * buffer that may or may not be mapped takes over 10 ns.
    */
-  void read(int column, int[] tableRows, int from, int to, double[] values) {
-    if (forms[column] == 0) {
-      Arrays.fill(values, from, to, get(0, column));
+  void read(int column, int firstRow, int count, double[] values, Scratch scratch) {
+    int form = forms[column];
+    if (form == 0) {
+      Arrays.fill(values, 0, count, get(0, column));
       return;
     }
-    for (int at = from; at < to; at++) {
-      values[at] = get(tableRows[at] & (ROWS - 1), column);
+    byte[] raw = scratch.copy(bytes, places[column] + form * firstRow, form * count);
+    for (int at = 0; at < count; at++) {
+      values[at] =
+          switch (form) {
+            case Byte.BYTES -> raw[at];
+            case Short.BYTES -> (short) SHORTS.get(raw, Short.BYTES * at);
+            case Integer.BYTES -> (int) INTS.get(raw, Integer.BYTES * at);
+            default -> Double.longBitsToDouble((long) LONGS.get(raw, Long.BYTES * at));
+          };
+    }
+  }
+
+  /** Likewise the lengths and first two words of their names, into a list from a place on. */
+  void readNames(int firstRow, int count, NameWords into, int place, Scratch scratch) {
+    int[] starts = scratch.ints(count + 1);
+    byte[] raw =
+        scratch.copy(bytes, namePlaces + Integer.BYTES * firstRow, Integer.BYTES * (count + 1));
+    for (int at = 0; at <= count; at++) {
+      starts[at] = (int) INTS.get(raw, Integer.BYTES * at);
+    }
+    raw = scratch.copy(bytes, starts[0], starts[count] - starts[0]);
+    for (int at = 0; at < count; at++) {
+      int start = starts[at] - starts[0];
+      int length = starts[at + 1] - starts[at];
+      into.set(
+          place + at,
+          length,
+          (long) LONGS.get(raw, start) & maskOf(length),
+          (long) LONGS.get(raw, start + Long.BYTES) & maskOf(length - Long.BYTES));
+    }
+  }
+
+  /** Keeps so many of a word's first bytes. */
+  private static long maskOf(int count) {
+    return count <= 0 ? 0 : -1L << (Byte.SIZE * Math.max(0, Long.BYTES - count));
+  }
+
+  /** Room for bulk reads, which one thread uses again and again. */
+  static final class Scratch {
+    private byte[] raw = {};
+    private int[] ints = {};
+
+    /** Two words can be read at any place in the copy. */
+    private byte[] copy(ByteBuffer from, int start, int length) {
+      raw = raw.length < length + 2 * Long.BYTES ? new byte[length + 2 * Long.BYTES] : raw;
+      from.get(start, raw, 0, length);
+      return raw;
+    }
+
+    private int[] ints(int count) {
+      ints = ints.length < count ? new int[count] : ints;
+      return ints;
     }
   }
 
@@ -196,10 +259,6 @@ final class Page {
     return bytes.getInt(namePlaces + Integer.BYTES * row);
   }
 
-  int nameLength(int row) {
-    return nameStart(row + 1) - nameStart(row);
-  }
-
   byte[] name(int row) {
     int start = nameStart(row);
     byte[] name = new byte[nameStart(row + 1) - start];
@@ -211,16 +270,21 @@ final class Page {
   long nameWord(int row, int index) {
     int at = nameStart(row) + Long.BYTES * index;
     int left = nameStart(row + 1) - at;
-    return left <= 0
-        ? 0
-        : bytes.getLong(at) & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - left)));
+    return left <= 0 ? 0 : bytes.getLong(at) & maskOf(left);
   }
 
   /** Compares a name's beginning with some bytes. It is 0 if the name begins with them. */
   int compareStart(int row, byte[] prefix) {
     int start = nameStart(row);
     int length = Math.min(prefix.length, nameStart(row + 1) - start);
-    for (int i = 0; i < length; i++) {
+    int i = 0;
+    for (; i + Long.BYTES <= length; i += Long.BYTES) {
+      int order = Long.compareUnsigned(bytes.getLong(start + i), (long) LONGS.get(prefix, i));
+      if (order != 0) {
+        return order;
+      }
+    }
+    for (; i < length; i++) {
       int order = Byte.compareUnsigned(bytes.get(start + i), prefix[i]);
       if (order != 0) {
         return order;

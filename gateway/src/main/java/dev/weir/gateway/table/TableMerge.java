@@ -44,36 +44,42 @@ public final class TableMerge {
 
     private void readAhead(int most) {
       ahead.dropFirst(taken);
-      while (ahead.size() < most && unread.hasNext()) {
-        ahead.add(table, unread.nextInt());
-      }
+      ahead.fill(table, unread, most, scratch);
       places = places.length < ahead.size() ? new int[ahead.size()] : places;
     }
 
     /** Puts some of its table's columns into the same columns of the batch. */
     public void combine(int fromColumn, int toColumn, Combine how) {
       int[] rows = ahead.rows();
-      for (int from = 0, to = 0; from < taken; from = to) {
-        while (to < taken && rows[to] / Page.ROWS == rows[from] / Page.ROWS) {
-          to++;
-        }
+      for (int from = 0, to; from < taken; from = to) {
+        to = ahead.endOfRun(from, taken);
         Page page = table.pageOf(rows[from]);
         for (int column = fromColumn; column < toColumn; column++) {
-          if (!page.isZero(column) || (how != Combine.ADD && columns[column] != null)) {
-            page.read(column, rows, from, to, values);
-            combine(column(column), from, to, how);
+          if (!page.isZero(column) || (how == Combine.REPLACE && columns[column] != null)) {
+            page.read(column, rows[from] % Page.ROWS, to - from, values, scratch);
+            combine(column(column), from, to - from, how);
           }
         }
       }
     }
 
-    private void combine(double[] cells, int from, int to, Combine how) {
-      for (int at = from; at < to; at++) {
-        double old = cells[places[at]];
-        cells[places[at]] =
-            how == Combine.ADD
-                ? old + values[at]
-                : how == Combine.REPLACE || values[at] > old ? values[at] : old;
+    private void combine(double[] cells, int from, int count, Combine how) {
+      switch (how) {
+        case ADD -> {
+          for (int at = 0; at < count; at++) {
+            cells[places[from + at]] += values[at];
+          }
+        }
+        case RAISE -> {
+          for (int at = 0; at < count; at++) {
+            raise(cells, places[from + at], values[at]);
+          }
+        }
+        case REPLACE -> {
+          for (int at = 0; at < count; at++) {
+            cells[places[from + at]] = values[at];
+          }
+        }
       }
     }
 
@@ -85,11 +91,10 @@ public final class TableMerge {
       for (int at = 0; at < taken; at++) {
         double[] more = cellsOfRow.apply(ahead.rows()[at]);
         for (int column = 0; column < more.length; column++) {
-          if (more[column] != 0) {
-            double[] cells = column(column);
-            double old = cells[places[at]];
-            cells[places[at]] =
-                column < firstRaised ? old + more[column] : more[column] > old ? more[column] : old;
+          if (more[column] != 0 && column < firstRaised) {
+            column(column)[places[at]] += more[column];
+          } else if (more[column] != 0) {
+            raise(column(column), places[at], more[column]);
           }
         }
       }
@@ -120,10 +125,17 @@ public final class TableMerge {
   private int[] nextOrder = {};
 
   private double[] values = {};
+  private final Page.Scratch scratch = new Page.Scratch();
 
   public TableMerge(int fields, int width, PageSpace space) {
     out = new TableWriter(fields, width, space);
     columns = new double[width][];
+  }
+
+  private static void raise(double[] cells, int place, double value) {
+    if (value > cells[place]) {
+      cells[place] = value;
+    }
   }
 
   /** Takes some rows of a table, in rising order. */

@@ -141,6 +141,21 @@ class DurableRollupsTest {
   }
 
   @Test
+  void aRunServesLongerRangesAndOutlastsTheWindowsOfABacklog() {
+    int end = 20 * QUARTER + 5;
+    publish(0, end, draft -> draft);
+    writer.advanceTo(timeOf(end + 2 * QUARTER));
+    sum(writer, 2 * QUARTER, end, GroupFilter.ALL);
+    assertThat(writer.totals().mergeNextRun()).isTrue();
+
+    publish(end, end + 1, draft -> draft);
+
+    // The run, the two quarters before it and the one in progress.
+    assertThat(writer.totals().span(PACING, MIDNIGHT, timeOf(end + 1)).stretches()).hasSize(4);
+    assertThat(spend(writer, 0, end + 1)).isEqualTo(exactly(0, end + 1));
+  }
+
+  @Test
   void aMergedRunChangesNoAnswerAndGivesWayToACorrection() {
     int end = 20 * QUARTER + 5;
     publish(0, end, draft -> draft.row("rare", "east", bound(1024, 1000, 1100), 1, 0));

@@ -40,6 +40,28 @@ class ResultStoreTest {
   }
 
   @Test
+  void aTotalKeepsItsRollupsAndItsBoundsWhileOnlySomeShardsHaveTheNextWindow() {
+    Log log = new Log(2);
+    ResultStore store = log.store(Long.MAX_VALUE);
+    for (int nth = 0; nth < 20; nth++) {
+      store.add(log.window(nth, 0).row("c0", "east", bound(100, 90, 110), 1, 0).commit());
+      store.add(log.window(nth, 1).row("c1", "east", 7).commit());
+    }
+    store.tidy();
+    GroupTotal before = total(store, 0, 20);
+
+    store.add(log.window(20, 0).row("c0", "east", 1000).commit());
+    store.add(log.window(21, 0).row("c0", "east", 1000).commit());
+
+    assertThat(total(store, 0, 20)).isEqualTo(before);
+    assertThat(store.totals().span(PACING, START, START + 20 * WINDOW).terms()).hasSize(2);
+    assertThat(spend(store, 1, 20).estimate()).isEqualTo(19 * 107);
+    assertThat(spend(store, 0, 19).estimate()).isEqualTo(19 * 107);
+    store.addRecount(log.window(3, 0).row("c0", "east", 105).recount());
+    assertThat(spend(store, 0, 20).estimate()).isEqualTo(20 * 107 + 5);
+  }
+
+  @Test
   void aSubscriberThatHopsBetweenGatewaysGetsEveryWindowOnce() {
     int shards = 3;
     int windows = 12;

@@ -57,6 +57,45 @@ class ColumnarTableTest {
     }
   }
 
+  @Test
+  void tablesWithSomeOfTheSameNamesAddUpWhicheverOfTheirRowsAreTaken() {
+    SortedMap<String[], double[]> expected = new TreeMap<>(ORDER);
+    TableMerge merge = new TableMerge(2, 3, PageSpace.HEAP);
+    List<TableMerge.Source> sources = new ArrayList<>();
+    for (int size : new int[] {0, 1, 3 * Page.ROWS, 5000, 2 * Page.ROWS, 40}) {
+      TableSorter sorter = new TableSorter(2, 3, PageSpace.HEAP);
+      for (int row = 0; row < size; row++) {
+        double[] cells = {random.nextInt(-size, size), size % 3, random.nextDouble()};
+        sorter.add(SortableName.spell(value(), value()), cells);
+      }
+      ColumnarTable table = sorter.finish(PageSpace.HEAP);
+      int[] rows =
+          IntStream.range(0, table.size()).filter(row -> size % 5 > 0 || row % 7 > 1).toArray();
+      for (int row : rows) {
+        double[] sums = expected.computeIfAbsent(table.values(row), any -> new double[3]);
+        sums[0] += table.get(row, 0);
+        sums[1] += table.get(row, 1);
+        sums[2] = Math.max(sums[2], table.get(row, 2));
+      }
+      sources.add(merge.add(table, IntStream.of(rows)));
+    }
+
+    ColumnarTable sum =
+        merge.run(
+            () -> {
+              sources.forEach(source -> source.combine(0, 2, TableMerge.Combine.ADD));
+              sources.forEach(source -> source.combine(2, 3, TableMerge.Combine.RAISE));
+            });
+
+    assertThat(sum.size()).isEqualTo(expected.size());
+    for (int row = 0; row < sum.size(); row++) {
+      double[] cells = new double[3];
+      sum.addTo(cells, row);
+      assertThat(sum.firstFrom(sum.name(row))).isEqualTo(row);
+      assertThat(Arrays.equals(cells, expected.get(sum.values(row)))).isTrue();
+    }
+  }
+
   private String value() {
     StringBuilder value = new StringBuilder(random.nextBoolean() ? "a long common beginning" : "");
     random.ints(random.nextInt(4), 0, UNITS.length()).forEach(i -> value.append(UNITS.charAt(i)));

@@ -1,5 +1,10 @@
 package dev.weir.lab.subscribers;
 
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowArithmetic;
@@ -25,7 +30,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "history",
     description = {
-      "Publish days of results for many groups while a gateway rolls them up. Then time a new gateway's start, totals and top ten, while full windows keep coming.",
+      "Publish days of results for many groups while a gateway rolls them up. Then time a new gateway's start, totals and top ten, while full windows keep coming, and then a day's bill.",
       "It takes about 25 GB of disk, and exits 1 if any answer is wrong."
     },
     showDefaultValues = true)
@@ -82,6 +87,7 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
       try (var gateway = new GatewayProcess(kafka, folder, "new", gatewayCpus, firstMs)) {
         wrong = time(gateway, history, launchedNs);
       }
+      wrong += timeBill(kafka, history, WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS));
       say("%d wrong. Logs are in %s", wrong, folder);
       return wrong == 0 ? 0 : 1;
     }
@@ -150,6 +156,32 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
         .filter(line -> line.matches("weir_gateway_\\w+_bytes .*"))
         .forEach(line -> say("%s", line));
     return clients.wrong();
+  }
+
+  /** Bills the day up to a time, on the gateway's cores. Gives the number of wrong campaigns. */
+  private int timeBill(LocalKafka kafka, LongHistory history, long toMs) {
+    long fromMs = toMs - LongHistory.DAY_MS;
+    List<String> command =
+        InstallDirectory.weir(
+            "bill", "--bootstrap=" + kafka.bootstrap(), "--from=" + fromMs, "--to=" + toMs);
+    long beganNs = System.nanoTime();
+    try (var bill =
+        ChildProcess.start(
+            GatewayProcess.pinnedTo(gatewayCpus, command), folder.resolve("bill.csv"))) {
+      bill.awaitExit(Duration.ofMinutes(30));
+      say("A day's bill: %.1f s", secondsSince(beganNs));
+      Map<String, Long> billed =
+          bill.output()
+              .lines()
+              .filter(line -> line.contains(",\"c"))
+              .map(line -> line.replace("\"", "").split(",", -1))
+              .collect(Collectors.toMap(row -> row[2], row -> Long.valueOf(row[4]), Long::sum));
+      return (int)
+          IntStream.range(0, groups / LongHistory.REGIONS)
+              .filter(
+                  n -> billed.getOrDefault(LongHistory.campaign(n), -1L) != history.spend(n, fromMs, toMs))
+              .count();
+    }
   }
 
   private void publishWindow(LongHistory history) {
