@@ -147,6 +147,9 @@ final class Page {
   Page checked() {
     Objects.checkIndex(rows - 1, ROWS);
     for (int column = 0; column < forms.length; column++) {
+      if (Integer.bitCount(forms[column]) > 1 || forms[column] > Double.BYTES) {
+        throw new IllegalArgumentException("A column has no known form");
+      }
       get(0, column);
       get(rows - 1, column);
     }
