@@ -1,7 +1,5 @@
 package dev.weir.gateway;
 
-import dev.weir.gateway.store.StoreRoom;
-import dev.weir.gateway.table.DiskCache;
 import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +9,8 @@ import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.store.StoreRoom;
+import dev.weir.gateway.table.DiskCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

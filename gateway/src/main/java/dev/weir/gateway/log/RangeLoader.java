@@ -151,7 +151,8 @@ public final class RangeLoader {
             + (topic == ResultTopic.RESULTS && waitMs < MOST_WAIT_MS ? Math.max(0, waitMs) : 0);
     reachedMs = 0;
     usefulMs = Long.MAX_VALUE;
-    CommittedResultReader reader = readers.wantingWindowsAfter(sinceMs).open(topic, positions, all -> all.forEach(this::add));
+    CommittedResultReader reader =
+        readers.wantingWindowsAfter(sinceMs).open(topic, positions, all -> all.forEach(this::add));
     try (TopicTailer tail =
         new TopicTailer(kafka, readers.nameOf(topic), positions, reader::take)) {
       long heardMs = TopicTailer.nowMs();

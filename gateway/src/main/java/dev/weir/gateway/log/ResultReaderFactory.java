@@ -65,7 +65,8 @@ final class ResultReaderFactory {
         .map(
             job ->
                 new ShardResultParser(job, version, topic, shard, store.room().disk())
-                    .limitedTo(mostBytes).passingOverBlocksTo(unwantedToMs));
+                    .limitedTo(mostBytes)
+                    .passingOverBlocksTo(unwantedToMs));
   }
 
   StragglerNoticeReader openNotices(KafkaSettings kafka) {

@@ -16,9 +16,9 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * The sums and extremes of some aggregates over those windows of a range that have exact rows, for a bill. Each
- * method may throw an {@link UnanswerableException} that can read what it needs, and may then be
- * called again. For one thread, while the store is not changing.
+ * The sums and extremes of some aggregates over those windows of a range that have exact rows, for
+ * a bill. Each method may throw an {@link UnanswerableException} that can read what it needs, and
+ * may then be called again. For one thread, while the store is not changing.
  */
 public final class ExactSums {
 

@@ -1,21 +1,20 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.table.PageSpace;
 import java.time.Instant;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import dev.weir.gateway.table.PageSpace;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the exact sums of a long range's settled periods as one table, for all shards. Bots and
@@ -41,7 +40,9 @@ final class MergedRuns {
    * @param inexact each period's own rollups, by its start
    */
   private record Run(
-      Set<WholePeriod.Id> periods, List<Rollup> exact, SortedMap<Long, List<List<Rollup>>> inexact) {
+      Set<WholePeriod.Id> periods,
+      List<Rollup> exact,
+      SortedMap<Long, List<List<Rollup>>> inexact) {
     static final Run NONE = new Run(Set.of(), List.of(), Collections.emptySortedMap());
 
     List<List<Rollup>> stretches() {
@@ -81,7 +82,10 @@ final class MergedRuns {
     return run.stretches();
   }
 
-  /** The longest that has none but these periods. A run that is all exact serves other starts too. Any other would change the order in which bounds are added, and so their last digits. */
+  /**
+   * The longest that has none but these periods. A run that is all exact serves other starts too.
+   * Any other would change the order in which bounds are added, and so their last digits.
+   */
   private synchronized Run usable(Key key, List<WholePeriod> periods) {
     Set<WholePeriod.Id> ids = periods.stream().map(WholePeriod::id).collect(Collectors.toSet());
     return leastRecentFirst.entrySet().stream()
@@ -107,7 +111,11 @@ final class MergedRuns {
       List<WholePeriod> some = more.subList(from, Math.min(more.size(), from + PERIODS_PER_MERGE));
       run = extended(next.getKey().rules, run, some, archive.read(some), scratch, space);
     }
-    LOG.debug("Merged {} periods into the {} from {}", more.size(), merged.size(), Instant.ofEpochMilli(next.getKey().startMs));
+    LOG.debug(
+        "Merged {} periods into the {} from {}",
+        more.size(),
+        merged.size(),
+        Instant.ofEpochMilli(next.getKey().startMs));
     put(next.getKey(), run, mostBytes);
     return true;
   }

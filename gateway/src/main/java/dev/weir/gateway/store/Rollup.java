@@ -130,9 +130,10 @@ final class Rollup implements ShardContribution {
         certainty,
         heading,
         List.of(),
-        new Tables(mergeSums(selection, space),
-        hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY,
-        keepsExtremes() ? mergeExtremes(selection, space) : ColumnarTable.EMPTY));
+        new Tables(
+            mergeSums(selection, space),
+            hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY,
+            keepsExtremes() ? mergeExtremes(selection, space) : ColumnarTable.EMPTY));
   }
 
   private List<TableMerge.Source> sourcesIn(TableMerge merge, RowSelection selection) {
@@ -270,7 +271,8 @@ final class Rollup implements ShardContribution {
 
   @Override
   public boolean hasReplicates() {
-    return tables.replicates.size() > 0 || unmerged.stream().anyMatch(ShardContribution::hasReplicates);
+    return tables.replicates.size() > 0
+        || unmerged.stream().anyMatch(ShardContribution::hasReplicates);
   }
 
   @Override
@@ -292,7 +294,8 @@ final class Rollup implements ShardContribution {
   public UnlistedAllowance unlistedBeside(int row) {
     return heading.unlisted.isNone()
         ? heading.unlisted
-        : UnlistedAllowance.ofCells(rules.slots(), cell -> tables.sums.get(row, besideColumn + cell));
+        : UnlistedAllowance.ofCells(
+            rules.slots(), cell -> tables.sums.get(row, besideColumn + cell));
   }
 
   @Override
@@ -326,8 +329,8 @@ final class Rollup implements ShardContribution {
     whole.tables.sums.write(out);
     whole.tables.replicates.write(out);
     if (keepsExtremes()) {
- whole.tables.extremes.write(out);
-}
+      whole.tables.extremes.write(out);
+    }
   }
 
   /** Reads what a rollup of the same query and certainty as this one wrote. */
@@ -351,8 +354,11 @@ final class Rollup implements ShardContribution {
         certainty,
         theirs,
         List.of(),
-        new Tables(sums.read(in, rules.groupFields(), width(), space),
-        others.read(in, rules.groupFields(), Replicates.WIDTH * rules.slots(), space),
-        keepsExtremes() ? others.read(in, rules.groupFields(), rules.extremes().size(), space) : ColumnarTable.EMPTY));
+        new Tables(
+            sums.read(in, rules.groupFields(), width(), space),
+            others.read(in, rules.groupFields(), Replicates.WIDTH * rules.slots(), space),
+            keepsExtremes()
+                ? others.read(in, rules.groupFields(), rules.extremes().size(), space)
+                : ColumnarTable.EMPTY));
   }
 }

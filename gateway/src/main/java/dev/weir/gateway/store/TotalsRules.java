@@ -80,9 +80,7 @@ public final class TotalsRules {
     List<ResultColumn> added = schedule.overlaps() || query.isSelective() ? List.of() : columns;
     extremes = new ExtremeColumns(job, added);
     measureOfSlot =
-        IntStream.range(0, added.size())
-            .filter(m -> columns.get(m).isAdditive())
-            .toArray();
+        IntStream.range(0, added.size()).filter(m -> columns.get(m).isAdditive()).toArray();
     scales = bySlot(slot -> measure(slot).scale());
     signed = new boolean[measureOfSlot.length];
     for (int slot = 0; slot < signed.length; slot++) {

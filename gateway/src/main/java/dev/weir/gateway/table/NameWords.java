@@ -1,7 +1,7 @@
 package dev.weir.gateway.table;
 
-import java.util.PrimitiveIterator;
 import java.util.Arrays;
+import java.util.PrimitiveIterator;
 
 /** Some rows of tables, with the first two words of their names, which nearly always decide. */
 final class NameWords {

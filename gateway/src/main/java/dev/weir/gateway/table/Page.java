@@ -1,10 +1,10 @@
 package dev.weir.gateway.table;
 
+import dev.weir.core.aggregate.GroupNames;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import dev.weir.core.aggregate.GroupNames;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;

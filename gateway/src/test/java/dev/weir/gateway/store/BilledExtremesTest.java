@@ -35,7 +35,8 @@ class BilledExtremesTest {
         QUARTER,
         file ->
             file.replace("fields:", "fields:\n  gain: {type: integer, optional: true}")
-                .replaceFirst("(?s)SUM\\(.*?AS ctr", "MIN(gain) AS least, MAX(gain) / 10.0 AS most"));
+                .replaceFirst(
+                    "(?s)SUM\\(.*?AS ctr", "MIN(gain) AS least, MAX(gain) / 10.0 AS most"));
   }
 
   @Test
@@ -102,7 +103,8 @@ class BilledExtremesTest {
   private static Map<String, String> rowsOf(ExactSums sums) {
     while (OldData.readFor(sums::addMore)) {}
     Map<String, String> rows = new TreeMap<>();
-    assertThat(sums.forEachGroup((group, units) -> rows.put(group.value(0), Arrays.toString(units))))
+    assertThat(
+            sums.forEachGroup((group, units) -> rows.put(group.value(0), Arrays.toString(units))))
         .isTrue();
     return rows;
   }

@@ -2,9 +2,6 @@ package dev.weir.lab.subscribers;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import java.time.Duration;
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowArithmetic;
@@ -12,14 +9,17 @@ import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -87,7 +87,8 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
       try (var gateway = new GatewayProcess(kafka, folder, "new", gatewayCpus, firstMs)) {
         wrong = time(gateway, history, launchedNs);
       }
-      wrong += timeBill(kafka, history, WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS));
+      wrong +=
+          timeBill(kafka, history, WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS));
       say("%d wrong. Logs are in %s", wrong, folder);
       return wrong == 0 ? 0 : 1;
     }
@@ -179,7 +180,9 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
       return (int)
           IntStream.range(0, groups / LongHistory.REGIONS)
               .filter(
-                  n -> billed.getOrDefault(LongHistory.campaign(n), -1L) != history.spend(n, fromMs, toMs))
+                  n ->
+                      billed.getOrDefault(LongHistory.campaign(n), -1L)
+                          != history.spend(n, fromMs, toMs))
               .count();
     }
   }
