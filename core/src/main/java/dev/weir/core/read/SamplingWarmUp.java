@@ -15,7 +15,9 @@ final class SamplingWarmUp {
   private static final int EVENTS = 400_000;
   private static final int ONE_EVENT_IN = 16;
   private static final int EVENTS_IN_A_PARTIAL = 20_000;
-  private static final int ROOM = 1024;
+
+  /** Strata get cells only while half of the room is left, and no event is shed without one. */
+  private static final int ROOM = 2 * EVENTS_IN_A_PARTIAL;
 
   /** A tiny capacity, so that events are soon shed. */
   private static final float CAPACITY = 2;
@@ -24,6 +26,7 @@ final class SamplingWarmUp {
   private long seen;
   private long rehearsed;
   private long sized;
+  private long batches;
 
   /** It does nothing for a reader that never samples. */
   SamplingWarmUp(BatchScanner.Setup real, boolean maySample) {
@@ -53,9 +56,13 @@ final class SamplingWarmUp {
     }
     rehearsed += batch.events();
     long offsets = batch.nextOffset() - batch.baseOffset();
-    scanner.readInRange(0, batch, false);
-    scanner.endRange(0, batch.baseOffset(), offsets, offsets);
-    scanner.endBlock();
+    if (batches++ % 2 == 0) {
+      scanner.read(0, batch, false);
+    } else {
+      scanner.readInRange(0, batch, false);
+      scanner.endRange(0, batch.baseOffset(), offsets, offsets);
+      scanner.endBlock();
+    }
     if (scanner.eventsRead() > EVENTS_IN_A_PARTIAL) {
       scanner.finish(new Partial.Header(0, 0, 0, List.of()));
       begin();

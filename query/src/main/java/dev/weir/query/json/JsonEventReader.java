@@ -175,7 +175,11 @@ public final class JsonEventReader implements FullEventReader {
     expectedBuffer = buffer;
     provedAt = -1;
     VectorLoop loop = VectorLoop.VALIDATION;
-    boolean gains = suitsVectors && loop.isFast() && (loop.isForced() || hasTooManyShapes());
+    boolean isWanted = suitsVectors && (loop.isForced() || hasTooManyShapes());
+    if (isWanted) {
+      loop.want();
+    }
+    boolean gains = isWanted && loop.isFast();
     if (vectors == null && gains) {
       vectors = new VectorJsonScanner(members);
     }

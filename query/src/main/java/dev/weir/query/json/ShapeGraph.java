@@ -217,8 +217,7 @@ final class ShapeGraph {
     ShapeStep step = from;
     for (int tried = 1; step != null && !step.isBlank() && !step.has(required, count, run); ) {
       if (step.alternative == null && tried < MOST_ALTERNATIVES && !isFull()) {
-        step.alternative = new ShapeStep();
-        step.alternative.afterText = step.afterText;
+        step.addAlternative();
       }
       step = step.alternative;
       tried++;

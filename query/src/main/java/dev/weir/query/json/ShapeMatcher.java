@@ -128,11 +128,11 @@ final class ShapeMatcher {
         noteMember(step, at);
         at += usual;
         step = step.afterUsual;
-      } else if (lanes >= step.least && usual == ShapeStep.VARIES) {
+      } else if (lanes >= step.leastIfVarying) {
         noteMember(step, at);
         at += lanes;
         step = step.after(lanes);
-      } else if (lanes < step.least && step.alternative != null) {
+      } else if (lanes < step.leastIfAlternative) {
         step = step.alternative;
       } else {
         stoppedLanes = lanes;

@@ -60,6 +60,11 @@ final class ShapeStep {
 
   ShapeStep afterUsual;
 
+  // Copies of the least that save a match a branch each: if its length varies, else too many; and
+  // if it has an alternative, else none.
+  int leastIfVarying = Integer.MAX_VALUE;
+  int leastIfAlternative;
+
   private long debtPaidAt;
 
   ShapeStep() {
@@ -110,6 +115,14 @@ final class ShapeStep {
   private void expect(int lanes) {
     usual = lanes;
     afterUsual = after(lanes);
+    leastIfVarying = lanes == VARIES ? least : Integer.MAX_VALUE;
+  }
+
+  /** Gives a step that is not blank a blank alternative. */
+  void addAlternative() {
+    alternative = new ShapeStep();
+    alternative.afterText = afterText;
+    leastIfAlternative = least;
   }
 
   ShapeStep after(int lanes) {

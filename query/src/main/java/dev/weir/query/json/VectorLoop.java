@@ -37,6 +37,11 @@ public final class VectorLoop {
   public static final VectorLoop PEEK = new VectorLoop("Peeks", 17, VectorPractice::peek);
   public static final List<VectorLoop> ALL = List.of(SHAPES, SOLE_SIGN, VALIDATION, PEEK);
 
+  static {
+    // It takes ten times the practice of the others, and most producers' events never need it.
+    VALIDATION.isWanted = false;
+  }
+
   private final String users;
   private final int oldestJdk;
 
@@ -45,6 +50,7 @@ public final class VectorLoop {
 
   private volatile boolean fast;
   private volatile boolean isForced;
+  private volatile boolean isWanted = true;
 
   private VectorLoop(String users, int oldestJdk, IntSupplier practice) {
     this.users = users;
@@ -62,8 +68,15 @@ public final class VectorLoop {
     }
   }
 
+  /** Asks for it to be practised. */
+  void want() {
+    if (!isWanted) {
+      isWanted = true;
+    }
+  }
+
   public boolean mayBecomeFast() {
-    return Runtime.version().feature() >= oldestJdk && areAvailable();
+    return isWanted && Runtime.version().feature() >= oldestJdk && areAvailable();
   }
 
   public boolean isFast() {
@@ -81,9 +94,17 @@ public final class VectorLoop {
 
   /** Makes a few runs, which take some milliseconds while they are slow. It must be available. */
   public synchronized void practise() {
+    boolean wasFast = isFastInPractice();
+    for (int tries = 1; fast && !wasFast && tries < SLOW_RUNS_IN_A_ROW; tries++) {
+      wasFast = isFastInPractice();
+    }
+    fast = wasFast;
+  }
+
+  private boolean isFastInPractice() {
     long startNs = System.nanoTime();
     int bytes = practice.getAsInt();
-    fast = System.nanoTime() - startNs < FAST_NS_A_BYTE * bytes;
+    return System.nanoTime() - startNs < FAST_NS_A_BYTE * bytes;
   }
 
   @Override

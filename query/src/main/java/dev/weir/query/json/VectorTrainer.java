@@ -78,6 +78,8 @@ public final class VectorTrainer {
         return Optional.of(new Practice(loop, tookNs, spentNs.merge(loop, tookNs, Long::sum)));
       }
     }
+    // Loading a class can discard compiled code, which a burst must not be the first to find.
+    loops.stream().filter(VectorLoop::isFast).forEach(VectorLoop::practise);
     return Optional.empty();
   }
 }
