@@ -26,14 +26,14 @@ final class LeaderShare {
   /**
    * Whether this standby should claim now. It takes a yes to have been acted on.
    *
-   * @param owedSinceMs the end of the oldest window that is not published
+   * @param readToMs how far it has read the shard's partials
    */
-  boolean isTurn(List<String> replicas, long owedSinceMs, long nowMs) {
+  boolean isTurn(List<String> replicas, long readToMs, long nowMs) {
     // The first shard's leader has a composer beside it, so it stays. Until the deadline, a leader
     // may owe a receipt.
     long sinceCloseMs = nowMs - schedule.windowOf(nowMs);
     if (shard == 0
-        || nowMs >= owedSinceMs
+        || readToMs < schedule.windowOf(nowMs)
         || sinceCloseMs <= schedule.deadlineMs()
         || sinceCloseMs >= schedule.windowLengthMs() - schedule.settlingInMs()) {
       return false;

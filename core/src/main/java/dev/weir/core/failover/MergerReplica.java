@@ -215,7 +215,9 @@ public final class MergerReplica {
       claim();
       return;
     }
-    if (mayClaim && !merger.standbyShouldDraft() && share.isTurn(replicas, owedSinceMs, nowMs)) {
+    if (mayClaim
+        && !merger.standbyShouldDraft()
+        && share.isTurn(replicas, detector.readToMs(), nowMs)) {
       claim();
       return;
     }

@@ -74,6 +74,12 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
 
   /** The index of some flags in {@link #distinctFlags}, to which they are added if they are new. */
   public int codeOf(Flags flags) {
+    for (int code = 0; code < distinctFlags.size(); code++) {
+      Flags known = distinctFlags.get(code);
+      if (known.basis() == flags.basis() && known.reasons() == flags.reasons()) {
+        return code; // Comparing two sets would cost as much as the rest of a row.
+      }
+    }
     int code = distinctFlags.indexOf(flags);
     if (code < 0) {
       code = Objects.checkIndex(distinctFlags.size(), 1 << Byte.SIZE);

@@ -7,9 +7,9 @@ import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -123,24 +123,31 @@ final class TailBounds {
   }
 
   private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
-    double typical = quantile(peers, 0.5, peer -> peer.extrapolation(source).eventWorth());
-    ToDoubleFunction<GroupSums> unit =
-        peer -> meanEvent(peer.estimator(source).scannedEstimate(), peer.events(source), typical);
+    double typical =
+        quantile(
+            peers.stream().mapToDouble(peer -> peer.extrapolation(source).eventWorth()).toArray(),
+            0.5);
+    double[] reaches = new double[peers.size()];
+    double[] inUnits = new double[peers.size()];
     double variances = 0;
-    for (GroupSums peer : peers) {
-      double each = unit.applyAsDouble(peer);
-      variances += peer.extrapolation(source).varianceForTotals() / (each * each);
+    for (int i = 0; i < reaches.length; i++) {
+      GroupSums peer = peers.get(i);
+      double unit =
+          meanEvent(peer.estimator(source).scannedEstimate(), peer.events(source), typical);
+      reaches[i] = bounds.reach(peer, source);
+      inUnits[i] = reaches[i] / unit;
+      variances += peer.extrapolation(source).varianceForTotals() / (unit * unit);
     }
     return new Peers(
         typical,
-        quantile(peers, LEAST, peer -> bounds.reach(peer, source)),
-        quantile(peers, USUAL, peer -> bounds.reach(peer, source) / unit.applyAsDouble(peer)),
+        quantile(reaches, LEAST),
+        quantile(inUnits, USUAL),
         Math.sqrt(variances / peers.size()));
   }
 
-  private static double quantile(
-      List<GroupSums> peers, double share, ToDoubleFunction<GroupSums> figure) {
-    return peers.stream().mapToDouble(figure).sorted().toArray()[(int) (share * peers.size())];
+  private static double quantile(double[] figures, double share) {
+    Arrays.sort(figures);
+    return figures[(int) (share * figures.length)];
   }
 
   private static double meanEvent(double value, double events, double typical) {

@@ -13,7 +13,7 @@ class LeaderShareTest {
 
   private static final DeadlineSchedule SCHEDULE = new DeadlineSchedule(Toy.COMPILED.job());
   private static final long QUIET_MS = window(1) + 4000;
-  private static final long NOTHING_OWED = window(2);
+  private static final long CAUGHT_UP = window(1) + 1000;
 
   private final LeaderShare preferred = new LeaderShare("b", 1, SCHEDULE);
 
@@ -24,24 +24,24 @@ class LeaderShareTest {
   }
 
   @Test
-  void itClaimsOnlyWhenNothingIsOwedAndNoCloseIsNear() {
+  void itClaimsOnlyWhenItHasCaughtUpAndNoCloseIsNear() {
     List<String> nodes = List.of("a", "b");
 
-    assertThat(preferred.isTurn(nodes, window(1), QUIET_MS)).isFalse();
-    assertThat(preferred.isTurn(nodes, NOTHING_OWED, window(1) + 1900)).isFalse();
-    assertThat(preferred.isTurn(nodes, NOTHING_OWED, window(2) - 3000)).isFalse();
-    assertThat(preferred.isTurn(nodes, NOTHING_OWED, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(nodes, window(1) - 1, QUIET_MS)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(1) + 1900)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(2) - 3000)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, QUIET_MS)).isTrue();
   }
 
   @Test
   void itClaimsOnceForEachPartner() {
-    assertThat(preferred.isTurn(List.of("a", "b"), NOTHING_OWED, QUIET_MS)).isTrue();
-    assertThat(preferred.isTurn(List.of("b", "a"), NOTHING_OWED, QUIET_MS)).isFalse();
-    assertThat(preferred.isTurn(List.of("a2", "b"), NOTHING_OWED, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(List.of("b", "a"), CAUGHT_UP, QUIET_MS)).isFalse();
+    assertThat(preferred.isTurn(List.of("a2", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
   }
 
   private static IntStream wantedBy(String node, List<String> replicas) {
     return IntStream.range(0, 8)
-        .filter(n -> new LeaderShare(node, n, SCHEDULE).isTurn(replicas, NOTHING_OWED, QUIET_MS));
+        .filter(n -> new LeaderShare(node, n, SCHEDULE).isTurn(replicas, CAUGHT_UP, QUIET_MS));
   }
 }

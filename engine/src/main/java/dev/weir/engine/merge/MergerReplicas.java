@@ -1,6 +1,7 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.Merger;
@@ -36,6 +37,7 @@ public final class MergerReplicas implements AutoCloseable {
   private WorkerThread lossWorker;
   private InputTransactionWatcher transactionWatcher;
   private WorkerThread transactionWorker;
+  private Optional<WorkerThread> collector = Optional.empty();
 
   public MergerReplicas(NodeContext context, RestoreWatcher restores) {
     this.restores = restores;
@@ -50,6 +52,13 @@ public final class MergerReplicas implements AutoCloseable {
       if (!shards.containsKey(shard)) {
         running.remove(shard).workers().forEach(WorkerThread::stop);
       }
+    }
+    if (collector.isEmpty() && !shards.isEmpty()) {
+      var schedule = new DeadlineSchedule(context.compiled().job());
+      collector =
+          QuietCollector.serialHeap()
+              .map(heap -> new QuietCollector(heap, schedule, context.clock()::nowMs))
+              .map(task -> context.start("collector", task));
     }
     long heapEach = context.heapFor(HeapShare.MERGERS) / Math.max(1, shards.size());
     int room = roomIn(heapEach / 2);
@@ -170,6 +179,7 @@ public final class MergerReplicas implements AutoCloseable {
     running.values().forEach(each -> each.workers().forEach(WorkerThread::stop));
     running.values().forEach(each -> each.workers().forEach(WorkerThread::close));
     running.clear();
+    collector.ifPresent(WorkerThread::abandon);
     if (lossWorker != null) {
       lossWorker.abandon();
     }
