@@ -288,12 +288,23 @@ final class LoadShedder {
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
       return WORTH_SKIPPING;
     }
-    double recoverableMs =
-        Math.min(
-            MOST_RECOVERABLE_LAG * (double) schedule.deadlineMs(),
-            slackMs() + RECOVERABLE_LAG * leftMs(cursor, nowMs));
-    double evidence = Math.min(1, lagMs(cursor, nowMs) / recoverableMs);
-    return SURELY_SHORT + (WORTH_SKIPPING - SURELY_SHORT) * evidence * evidence;
+    return firstSkipsBelow(lagMs(cursor, nowMs), leftMs(cursor, nowMs));
+  }
+
+  /**
+   * With a long tail, skipping a thousandth of a window takes half of all spend off its target. So
+   * such a reader always waits for the lag, and lets it grow further early in a window.
+   */
+  double firstSkipsBelow(double lagMs, double leftMs) {
+    double recoverableMs = slackMs() + RECOVERABLE_LAG * leftMs;
+    double surelyShort = 0;
+    if (!throughput.isLongTailed()) {
+      recoverableMs =
+          Math.min(recoverableMs, MOST_RECOVERABLE_LAG * (double) schedule.deadlineMs());
+      surelyShort = SURELY_SHORT;
+    }
+    double evidence = Math.min(1, lagMs / recoverableMs);
+    return surelyShort + (WORTH_SKIPPING - surelyShort) * evidence * evidence;
   }
 
   /**

@@ -46,12 +46,6 @@ final class ReservoirHeadStartPlanner {
   /** The rest of the spare time is for a pause or a wrong forecast. */
   private static final double SPARE_USED = 0.85;
 
-  /**
-   * With this share of the events in strata too small to sample, a level past the target would cost
-   * the largest groups their bounds and save only a few percent of the work.
-   */
-  private static final double LONG_TAIL = 0.15;
-
   private static final int BISECTIONS = 12;
 
   private final ThroughputEstimator throughput;
@@ -76,7 +70,8 @@ final class ReservoirHeadStartPlanner {
     }
     double toRead = Math.min(window.left(), throughput.speedAt(keptShare) * window.leftMs());
     double allRead = window.read() + toRead;
-    if (!window.keysAreHashed() && throughput.plainShare() > LONG_TAIL) {
+    if (!window.keysAreHashed() && throughput.isLongTailed()) {
+      // Any more would cost the largest groups their bounds, and save a few percent of the work.
       return WITHIN_TARGET * allRead;
     }
     // Skipping would lose the exact counts. So before it skips, a reader goes down to half the

@@ -32,6 +32,9 @@ final class ThroughputEstimator {
   /** A partial with so many events moves the {@link #plainShare} halfway to its own. */
   private static final double TELLING_EVENTS = 500_000;
 
+  /** A tail is long if strata too small to sample have this share of the events. */
+  private static final double LONG_TAIL = 0.15;
+
   /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
@@ -103,9 +106,9 @@ final class ThroughputEstimator {
         weight * ((double) decodedPlainly / (double) Math.max(1, eventsRead) - plainShare);
   }
 
-  /** The share of events that are decoded whatever the reservoirs' thresholds. */
-  double plainShare() {
-    return plainShare;
+  /** Whether many events are decoded whatever the reservoirs' thresholds. */
+  boolean isLongTailed() {
+    return plainShare > LONG_TAIL;
   }
 
   /**
