@@ -117,13 +117,15 @@ final class ApplyCommand implements Callable<Integer> {
 
   /** It only warns of a new query or field, since producers may not have begun to write it. */
   private static void tryOnRecentEvents(KafkaSettings settings, Job next, Job running) {
-    if (!next.topic().equals(running.topic())) {
-      return; // That change is refused anyway.
+    if (next.topic().equals(running.topic())) { // Any other change is refused anyway.
+      next.topics().forEach(topic -> tryOn(topic, settings, next, running));
     }
+  }
+
+  private static void tryOn(String topic, KafkaSettings settings, Job next, Job running) {
     TopicSample sample;
     try {
-      sample =
-          TopicSample.take(settings, next.topic(), TopicSample.USUAL_EVENTS, /* waits= */ false);
+      sample = TopicSample.take(settings, topic, TopicSample.USUAL_EVENTS, /* waits= */ false);
     } catch (SetupException | KafkaException e) {
       System.err.println("The job was not tried on recent events: " + e.getMessage());
       return;
@@ -134,7 +136,10 @@ final class ApplyCommand implements Callable<Integer> {
     }
     System.err.println(trial.report());
     trial.faults().forEach(System.err::println);
-    List<String> worse = trial.queriesWorseThanIn(new JobTrial(running, sample));
+    List<String> worse =
+        running.topics().contains(topic)
+            ? trial.queriesWorseThanIn(new JobTrial(running, sample))
+            : List.of();
     if (!worse.isEmpty()) {
       throw new SetupException(
           "Nothing was changed, since %s would leave out events that the running job uses. Mend the file, or add --force."

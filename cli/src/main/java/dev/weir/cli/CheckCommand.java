@@ -45,12 +45,15 @@ final class CheckCommand implements Callable<Integer> {
   }
 
   private int tryOnEvents(Job parsed, PrintWriter out) {
-    var sample =
-        TopicSample.take(
-            kafka.connect(), parsed.topic(), TopicSample.USUAL_EVENTS, /* waits= */ true);
-    JobTrial trial = new JobTrial(parsed, sample);
-    out.println("\n" + trial.report());
-    trial.faults().forEach(out::println);
-    return trial.faults().isEmpty() ? 0 : 1;
+    boolean suits = true;
+    for (String topic : parsed.topics()) {
+      var sample =
+          TopicSample.take(kafka.connect(), topic, TopicSample.USUAL_EVENTS, /* waits= */ true);
+      JobTrial trial = new JobTrial(parsed, sample);
+      out.println("\n" + trial.report());
+      trial.faults().forEach(out::println);
+      suits &= trial.faults().isEmpty();
+    }
+    return suits ? 0 : 1;
   }
 }

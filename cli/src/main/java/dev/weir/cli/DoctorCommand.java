@@ -4,6 +4,7 @@ import dev.weir.cli.doctor.ClusterFacts;
 import dev.weir.cli.doctor.ClusterLimits;
 import dev.weir.cli.doctor.ClusterSettingsRules;
 import dev.weir.cli.doctor.DoctorFinding;
+import dev.weir.core.job.Job;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.InputProbeConfig;
@@ -16,9 +17,13 @@ import dev.weir.kafka.TopicSpec;
 import dev.weir.query.JobFile;
 import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,18 +55,13 @@ final class DoctorCommand implements Callable<Integer> {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
     // The job names its input, and can be read only if Kafka is sound.
-    KafkaHealthReport state = look(kafka, topics, Optional.ofNullable(topic));
+    KafkaHealthReport state = look(kafka, topics, Stream.ofNullable(topic).toList());
     Optional<JobManifest> manifest =
         state.stuck().isEmpty() ? JobManifest.read(kafka, topics) : Optional.empty();
-    String input =
-        topic != null
-            ? topic
-            : manifest
-                .map(JobManifest::job)
-                .orElseGet(() -> JobFile.parse(JobFile.defaultText()))
-                .topic();
+    Job job = manifest.map(JobManifest::job).orElseGet(() -> JobFile.parse(JobFile.defaultText()));
+    List<String> inputs = topic != null ? List.of(topic) : job.topics();
     if (topic == null && state.stuck().isEmpty()) {
-      state = look(kafka, topics, Optional.of(input));
+      state = look(kafka, topics, inputs);
     }
     List<DoctorFinding> findings = new ArrayList<>();
     if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
@@ -88,12 +88,25 @@ final class DoctorCommand implements Callable<Integer> {
     manifest.stream()
         .flatMap(running -> FollowedTable.of(running.job()).stream())
         .forEach(table -> own.add(TopicSpec.ofTable(topics, table.id())));
-    List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
+    Map<String, Boolean> isByArrival = new HashMap<>();
+    inputs.forEach(
+        input ->
+            isByArrival.put(
+                input, manifest.map(running -> running.isByArrival(input)).orElse(true)));
+    for (int source = 0; source < job.sources().list().size(); source++) {
+      TopicSpec.ofSource(
+              topics.ofSource(source), manifest.orElseThrow().isByArrival(job.topics().get(source)))
+          .stream()
+          .filter(spec -> !own.contains(spec))
+          .forEach(own::add);
+    }
+    List<String> names = new ArrayList<>(inputs);
+    names.add(TopicNames.TRANSACTION_LOG);
     own.forEach(spec -> names.add(spec.name()));
     ClusterFacts facts;
     try (Admin admin = kafka.admin()) {
       facts = ClusterFacts.take(admin, names);
-      findings.addAll(ClusterSettingsRules.of(facts, input, byArrival, own));
+      findings.addAll(ClusterSettingsRules.of(facts, isByArrival, own));
       findings.addAll(ClusterLimits.ofQuotas(admin, kafka.clientId()));
       findings.addAll(ClusterLimits.ofTopics(facts, latest, own));
       if (manifest.isEmpty()) {
@@ -101,15 +114,10 @@ final class DoctorCommand implements Callable<Integer> {
       }
     }
     String survival =
-        facts.topics().stream()
-            .filter(found -> found.name().equals(input))
-            .findAny()
+        inputs.stream()
             .map(
-                found ->
-                    ClusterSettingsRules.windowsOf(found, manifest.map(JobManifest::byArrival))
-                        + "\n"
-                        + ClusterSettingsRules.survivalOf(found))
-            .orElse("The input topic '" + input + "' does not exist yet.");
+                input -> (inputs.size() > 1 ? input + ": " : "") + describe(input, facts, manifest))
+            .collect(Collectors.joining("\n"));
     print(
         findings,
         "%s%n%s finding(s) on %s broker(s) and %s topic(s)."
@@ -119,10 +127,26 @@ final class DoctorCommand implements Callable<Integer> {
         : 0;
   }
 
+  private static String describe(String input, ClusterFacts facts, Optional<JobManifest> manifest) {
+    return facts.topics().stream()
+        .filter(found -> found.name().equals(input))
+        .findAny()
+        .map(
+            found ->
+                ClusterSettingsRules.windowsOf(
+                        found, manifest.map(running -> running.isByArrival(input)))
+                    + "\n"
+                    + ClusterSettingsRules.survivalOf(found))
+        .orElse("The input topic '" + input + "' does not exist yet.");
+  }
+
   private static KafkaHealthReport look(
-      KafkaSettings kafka, TopicNames topics, Optional<String> input) {
+      KafkaSettings kafka, TopicNames topics, List<String> inputs) {
+    var others = inputs.stream().skip(1).map(name -> new InputProbeConfig(name, true)).toList();
     return BrokerLivenessProbe.look(
-        kafka, topics, input.map(name -> new InputProbeConfig(name, true)));
+        kafka,
+        topics,
+        inputs.stream().findFirst().map(name -> new InputProbeConfig(name, true, others)));
   }
 
   private void print(List<DoctorFinding> findings, String summary) {

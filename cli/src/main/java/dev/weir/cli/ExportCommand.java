@@ -76,7 +76,7 @@ final class ExportCommand implements Runnable {
     var turn = new ExportTurn(topics, queryName != null);
     String query = ExportedQuery.choose(versions, queryName, name -> isBegun(kafka, name, turn));
     into = outputOf(query);
-    if (topics.isOwn(into) || into.equals(job.topic())) {
+    if (topics.isOwn(into) || job.topics().contains(into)) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     var rows =

@@ -55,7 +55,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     TopicNames topics = job.topics();
     if (history.versions().stream()
             .anyMatch(each -> topics.ofVersion(each.jobVersion()).isOwn(into))
-        || into.equals(manifest.job().topic())) {
+        || manifest.job().topics().contains(into)) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);

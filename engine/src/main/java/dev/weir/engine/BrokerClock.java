@@ -39,7 +39,7 @@ public final class BrokerClock implements LogClock {
   private static final long SILENCE_MS = 2000;
   private static final long SLOW_MS = 1000;
 
-  private final String inputTopic;
+  private final List<String> inputTopics;
 
   private final BrokerClient brokers;
   private final BrokerClockProbe clockProbe;
@@ -58,11 +58,11 @@ public final class BrokerClock implements LogClock {
       KafkaSettings kafka,
       Admin admin,
       TopicNames topics,
-      String inputTopic,
+      List<String> inputTopics,
       long windowMs,
       LongSupplier wallMs) {
     suspension = new SuspensionDetector(wallMs, ClockOffsetEstimator::monotonicMs);
-    this.inputTopic = inputTopic;
+    this.inputTopics = inputTopics;
     this.windowMs = windowMs;
     brokers = new BrokerClient(kafka, topics.clock());
     clockProbe = new BrokerClockProbe(brokers);
@@ -122,7 +122,7 @@ public final class BrokerClock implements LogClock {
         new ArrayList<>(brokers.partitionsOf(brokers.partitions().at(0).topic()));
     assigner.extraTopics().forEach(topic -> partitions.addAll(brokers.partitionsOf(topic)));
     if (monotonicMs() >= surveyAtMs) {
-      boolean changing = assigner.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
+      boolean changing = assigner.mend(partitions, inputPartitions(), monotonicMs());
       surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
       noteInputLeaders();
       if (changing || stalls.anyGoesOn(offsetEstimator.nowMs())) {
@@ -152,9 +152,13 @@ public final class BrokerClock implements LogClock {
     brokers.poll(settled ? Math.max(0, restMs) : RETRY_MS);
   }
 
+  private List<PartitionInfo> inputPartitions() {
+    return inputTopics.stream().flatMap(topic -> brokers.partitionsOf(topic).stream()).toList();
+  }
+
   private void noteInputLeaders() {
     Set<Integer> leaders =
-        brokers.partitionsOf(inputTopic).stream()
+        inputPartitions().stream()
             .flatMap(partition -> Stream.ofNullable(partition.leader()))
             .map(Node::id)
             .collect(toSet());

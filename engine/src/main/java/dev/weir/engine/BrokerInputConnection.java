@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 
 /** An {@link InputConnection} that fetches whole batches, on Kafka's own network client. */
 public abstract class BrokerInputConnection implements InputConnection {
@@ -59,6 +60,11 @@ public abstract class BrokerInputConnection implements InputConnection {
   /** See {@link InputLog#doubt}. */
   public void doubt(int broker) {
     brokers.doubt(address(broker));
+  }
+
+  @Override
+  public TopicPartition at(int partition) {
+    return brokers.partitions().at(partition);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 
 /** One thread's connections to the input topic. Only {@link #wakeUp} is for other threads. */
 public interface InputConnection extends AutoCloseable {
@@ -19,6 +20,9 @@ public interface InputConnection extends AutoCloseable {
   default boolean reachBack(int partition, long fromMs, long toMs) {
     return true;
   }
+
+  /** What a partition's number stands for. */
+  TopicPartition at(int partition);
 
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   void exchange(long timeoutMs);

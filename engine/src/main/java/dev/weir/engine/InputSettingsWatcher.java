@@ -5,7 +5,9 @@ import static dev.weir.kafka.KafkaFutures.await;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -14,6 +16,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,9 @@ public final class InputSettingsWatcher {
   private final RepeatedFailure failures =
       RepeatedFailure.tolerated("The input's settings cannot be read");
 
+  /** The first source's watcher looks after those of the others. */
+  private final Map<Integer, InputSettingsWatcher> others = new ConcurrentHashMap<>();
+
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
   private volatile String topicId = "";
@@ -59,6 +65,17 @@ public final class InputSettingsWatcher {
     this.clock = clock;
     this.manifest = manifest;
     lookedMs = clock.nowMs();
+  }
+
+  /** The watcher of another of the job's sources. For any thread. */
+  public InputSettingsWatcher ofSource(int source, JobHistory history) {
+    return source == 0
+        ? this
+        : others.computeIfAbsent(
+            source,
+            first ->
+                new InputSettingsWatcher(
+                    kafka, admin, history.inputTopics().get(source), history.latest(), clock));
   }
 
   /** The input's id and partitions, for all of the node's shards. */
@@ -121,7 +138,8 @@ public final class InputSettingsWatcher {
 
   /** Whether the settings were right at the last look. For any thread. */
   public boolean isFit() {
-    return unfitUntilMs != Long.MAX_VALUE;
+    return unfitUntilMs != Long.MAX_VALUE
+        && others.values().stream().allMatch(InputSettingsWatcher::isFit);
   }
 
   /** As of the last look. For any thread. */
@@ -141,13 +159,18 @@ public final class InputSettingsWatcher {
 
   /** Looks at the settings now. Windows by arrival do without them if they are hidden. */
   public void look() {
+    lookAtOwn();
+    others.values().forEach(InputSettingsWatcher::lookAtOwn);
+  }
+
+  private void lookAtOwn() {
     var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
     try {
       Optional<Config> config = settingsOf(admin, topic, options);
       durability = Durability.of(config);
-      if (config.isPresent() || manifest.byArrival()) {
+      if (config.isPresent() || manifest.isByArrival(topic)) {
         heard(
-            config.flatMap(seen -> faultOf(seen, topic, kafka, manifest.byArrival())),
+            config.flatMap(seen -> faultOf(seen, topic, kafka, manifest.isByArrival(topic))),
             clock.nowMs());
       }
       if (steps++ % STEPS_BETWEEN_IDS == 0) {
@@ -156,6 +179,10 @@ public final class InputSettingsWatcher {
         topicId = found.get(topic).topicId().toString();
       }
       failures.succeeded();
+    } catch (UnknownTopicOrPartitionException deleted) {
+      // It has no offsets to skip, and must not keep readers from skipping another source's.
+      lookedMs = clock.nowMs();
+      failures.failed(deleted);
     } catch (KafkaException e) {
       failures.failed(e);
     }

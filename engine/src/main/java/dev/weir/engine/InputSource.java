@@ -30,10 +30,10 @@ public interface InputSource extends AutoCloseable {
   }
 
   /**
-   * The latest time by which the log is known to have lost records, even if no reader has noticed;
-   * or -1.
+   * The latest time by which a source's log is known to have lost records, even if no reader has
+   * noticed; or -1.
    */
-  default long lostByMs() {
+  default long lostByMs(int source) {
     return -1;
   }
 

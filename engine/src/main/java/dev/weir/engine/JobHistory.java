@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
@@ -47,7 +48,15 @@ public final class JobHistory {
 
   private final ParsedJobs jobs;
 
-  private JobHistory(Map<Integer, JobManifest> byNumber, Set<Integer> finished, ParsedJobs jobs) {
+  /** The one part that changes. It is shared with every history that is made from this one. */
+  private final InputNumbering numbering;
+
+  private JobHistory(
+      Map<Integer, JobManifest> byNumber,
+      Set<Integer> finished,
+      ParsedJobs jobs,
+      InputNumbering numbering) {
+    this.numbering = numbering;
     this.byNumber = byNumber;
     this.finished = finished;
     this.jobs = jobs;
@@ -56,8 +65,9 @@ public final class JobHistory {
 
   /** The history of a job that has never changed. */
   public static JobHistory of(JobManifest only, Job job) {
-    JobHistory history = empty().plus(only);
-    history.jobs.whole(only.jobFile(), only, () -> job.onShards(only.shards()));
+    JobHistory history = empty(null, null).plus(only);
+    history.jobs.whole(
+        only.jobFile(), only, () -> job.onShards(only.shards()).numberedBy(history.numbering));
     return history;
   }
 
@@ -80,7 +90,7 @@ public final class JobHistory {
 
   private static Optional<JobHistory> read(
       KafkaSettings kafka, TopicNames topics, LongConsumer endCheck) {
-    AtomicReference<JobHistory> history = new AtomicReference<>(empty());
+    AtomicReference<JobHistory> history = new AtomicReference<>(empty(kafka, topics));
     try (TopicReader reader = new TopicReader(kafka)) {
       if (reader.partitionsOf(topics.job()).isEmpty()) {
         return Optional.empty();
@@ -98,8 +108,8 @@ public final class JobHistory {
     return Optional.of(history.get()).filter(found -> !found.versions.isEmpty());
   }
 
-  private static JobHistory empty() {
-    return new JobHistory(Map.of(), Set.of(), new ParsedJobs());
+  private static JobHistory empty(KafkaSettings kafka, TopicNames topics) {
+    return new JobHistory(Map.of(), Set.of(), new ParsedJobs(), new InputNumbering(kafka, topics));
   }
 
   /** This history with one more record of the job topic. */
@@ -118,7 +128,10 @@ public final class JobHistory {
     if (done > 0 && byNumber.containsKey(done + 1)) {
       Set<Integer> more = new HashSet<>(finished);
       more.add(done);
-      return new JobHistory(byNumber, more, jobs);
+      return new JobHistory(byNumber, more, jobs, numbering);
+    }
+    if (!record.has("job_file")) {
+      numbering.take(json);
     }
     return JobManifest.parse(json).map(this::plus).orElse(this);
   }
@@ -132,7 +145,8 @@ public final class JobHistory {
     }
     Map<Integer, JobManifest> more = new HashMap<>(byNumber);
     more.put(version.jobVersion(), version);
-    return new JobHistory(more, finished, jobs);
+    Optional.ofNullable(version.inputs()).ifPresent(numbering::take);
+    return new JobHistory(more, finished, jobs, numbering);
   }
 
   /**
@@ -147,6 +161,7 @@ public final class JobHistory {
                   + " Start this node again to join the new one.")
               .formatted(job(first()).namespace()));
     }
+    numbering.take(other.numbering);
     return other.versions.stream().reduce(this, JobHistory::plus, (first, second) -> second);
   }
 
@@ -171,6 +186,28 @@ public final class JobHistory {
     return JobIdHeader.of(record)
         .filter(id -> versions.stream().map(JobManifest::id).noneMatch(id::equals))
         .isPresent();
+  }
+
+  public InputNumbering numbering() {
+    return numbering;
+  }
+
+  /** What its partition numbers stand for, as far as it has heard. */
+  public InputPartitions partitions() {
+    return numbering.table(outline(first()));
+  }
+
+  /** The topics of all its sources so far, in order. */
+  public List<String> inputTopics() {
+    return outline(latest()).topics();
+  }
+
+  /** The first version that has a source. */
+  public JobManifest firstWith(int source) {
+    return versions.stream()
+        .filter(each -> source < outline(each).sources().count())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Oldest first. */
@@ -217,7 +254,7 @@ public final class JobHistory {
 
   /** As {@link JobManifest#job}, and quick after the first time. */
   public Job job(JobManifest version) {
-    return jobs.whole(version.jobFile(), version, version::job);
+    return jobs.whole(version.jobFile(), version, () -> version.job().numberedBy(numbering));
   }
 
   /**
@@ -259,7 +296,9 @@ public final class JobHistory {
               version,
               () -> {
                 Job stated = JobFile.parse(jobFile, version.rules());
-                return stated.onShards(Math.max(stated.shards(), version.shards()));
+                return stated
+                    .onShards(Math.max(stated.shards(), version.shards()))
+                    .numberedBy(numbering);
               });
     } catch (SetupException byThatVersionsRules) {
       return false;

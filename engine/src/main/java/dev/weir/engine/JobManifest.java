@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.InputIds;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
@@ -32,12 +33,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * @param jobFile the text of the job file
  * @param firstWindowMs the start of the first window that is owed a result under this version
  * @param shards never fewer than the version before had
- * @param inputId Kafka's id for the input topic that the job began on; null if that is not known
+ * @param inputId the {@link InputIds} of the topics as the job first read them; null if that is not
+ *     known
  * @param format the form of the records that nodes exchange, up to {@link #FORMAT}; 0 is read as 1
- * @param arrival null unless its windows are by arrival
+ * @param arrival null unless some topic's windows are by arrival
  * @param jobVersion counts from 1
  * @param pinned whether only a command may replace it with an earlier version's file
- * @param inputs null in a job that began before this table was stored
+ * @param inputs as of this version's beginning; null in a job that began before this table was
+ *     stored
  */
 public record JobManifest(
     @JsonProperty("job_file") String jobFile,
@@ -56,8 +59,14 @@ public record JobManifest(
    * job began.
    *
    * @param fromLogStart whether the first window begins with the oldest record, however stamped
+   * @param topics null for all. If there are others, the job follows the brokers' clock.
    */
-  public record Arrival(boolean fromLogStart) {}
+  public record Arrival(
+      boolean fromLogStart, @JsonInclude(JsonInclude.Include.NON_NULL) List<String> topics) {
+    public Arrival(boolean fromLogStart) {
+      this(fromLogStart, null);
+    }
+  }
 
   /**
    * The newest format that this build can take part in. Raise it with any change that an older node
@@ -117,22 +126,18 @@ public record JobManifest(
     return lacksId ? withInputId(null).equals(other.withInputId(null)) : equals(other);
   }
 
-  /**
-   * What the job's partition numbers stand for.
-   *
-   * @param job this version's
-   */
-  public InputPartitions partitions(Job job) {
-    return inputs == null ? InputPartitions.of(job.topic()) : inputs;
-  }
-
   public JobManifest withInputs(InputPartitions table) {
     return new JobManifest(
         jobFile, firstWindowMs, seed, shards, inputId, format, arrival, jobVersion, pinned, table);
   }
 
+  /** Whether it follows no broker's stamps at all. */
   public boolean byArrival() {
-    return arrival != null;
+    return arrival != null && arrival.topics() == null;
+  }
+
+  public boolean isByArrival(String topic) {
+    return byArrival() || (arrival != null && arrival.topics().contains(topic));
   }
 
   public JobManifest withArrival(Arrival how) {
@@ -192,7 +197,9 @@ public record JobManifest(
 
   /** False for a topic that has replaced the one on which the job began. */
   public boolean isInput(String topicId) {
-    return inputId == null || inputId.equals(topicId);
+    return inputId == null
+        || InputIds.in(inputId)
+            .containsAll(InputIds.in(topicId).stream().filter(id -> !id.isEmpty()).toList());
   }
 
   public JobManifest withInputId(String topicId) {

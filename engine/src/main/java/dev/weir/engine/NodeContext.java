@@ -49,7 +49,16 @@ public record NodeContext(
     CompletableFuture<Void> failure) {
 
   public InputPartitions partitions() {
-    return manifest.partitions(compiled.job());
+    return history.get().partitions();
+  }
+
+  public InputNumbering numbering() {
+    return history.get().numbering();
+  }
+
+  /** The watcher of one of the job's sources. */
+  public InputSettingsWatcher input(int source) {
+    return source == 0 ? input : input.ofSource(source, history.get());
   }
 
   /** The same node, writing through another producer, and with its closes left unreported. */

@@ -8,6 +8,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.health.InputProbeConfig;
 import dev.weir.gateway.http.ApiDataSource;
 import dev.weir.gateway.http.HttpListener;
 import dev.weir.gateway.http.MonitoringPort;
@@ -155,7 +156,12 @@ public final class Gateway implements AutoCloseable {
     follower = new StoreRebuildSupervisor(kafka, store, history, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
-    brokerWatcher = new ClusterStateFollower(kafka, job, manifest.byArrival(), cluster, clock);
+    Supplier<InputProbeConfig> inputs =
+        () -> {
+          JobHistory now = history.get();
+          return InputProbeConfig.of(now.outline(now.latest()), now.latest());
+        };
+    brokerWatcher = new ClusterStateFollower(kafka, job, inputs, cluster, clock);
     brokerWatcher.start();
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.kafka;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,9 +25,17 @@ public record InputPartitions(List<Run> runs) {
    * Consecutive partitions of one topic.
    *
    * @param count null in a last run that takes all the partitions which its topic will ever have
+   * @param joinedMs the start of the first window that has its topic; null if every window does
    */
   public record Run(
-      String topic, int first, @JsonInclude(JsonInclude.Include.NON_NULL) Integer count) {
+      String topic,
+      int first,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Integer count,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long joinedMs) {
+    public Run(String topic, int first, Integer count) {
+      this(topic, first, count, null);
+    }
+
     private int most() {
       return count == null ? Integer.MAX_VALUE : count;
     }
@@ -47,11 +56,16 @@ public record InputPartitions(List<Run> runs) {
    * @param counts how many partitions each topic has, including those that are in it already
    */
   public InputPartitions covering(Map<String, Integer> counts) {
+    return covering(counts, null);
+  }
+
+  /** The same, where any topic that is new to it is read from a time on. */
+  public InputPartitions covering(Map<String, Integer> counts, Long joinedMs) {
     List<Run> next = new ArrayList<>();
     Map<String, Integer> numbered = new TreeMap<>();
     for (Run run : runs) {
       int count = run.count == null ? counts.get(run.topic) - run.first : run.count;
-      next.add(new Run(run.topic, run.first, count));
+      next.add(new Run(run.topic, run.first, count, run.joinedMs));
       numbered.put(run.topic, run.first + count);
     }
     new TreeMap<>(counts)
@@ -59,10 +73,55 @@ public record InputPartitions(List<Run> runs) {
             (topic, count) -> {
               int first = numbered.getOrDefault(topic, 0);
               if (count > first) {
-                next.add(new Run(topic, first, count - first));
+                next.add(
+                    new Run(topic, first, count - first, first == 0 ? joinedMs : joinedMs(topic)));
               }
             });
     return new InputPartitions(next);
+  }
+
+  /** Whether it is of one topic, whose partitions have their own numbers however many there are. */
+  @JsonIgnore
+  public boolean isOpen() {
+    return runs.size() == 1 && runs.get(0).count == null;
+  }
+
+  /** Null for a topic that the job has always read. */
+  public Long joinedMs(String topic) {
+    return runs.stream()
+        .filter(run -> run.topic.equals(topic))
+        .findFirst()
+        .map(Run::joinedMs)
+        .orElse(null);
+  }
+
+  /**
+   * This table after another has been proposed. Whoever takes the same proposals in the same order
+   * has the same table, though two nodes may each have given the next number to another partition.
+   */
+  public InputPartitions after(InputPartitions proposed) {
+    InputPartitions next = isOpen() ? proposed : this;
+    for (Run run : isOpen() || proposed.isOpen() ? List.<Run>of() : proposed.runs) {
+      next = next.covering(Map.of(run.topic, run.first + run.count), run.joinedMs);
+    }
+    return next;
+  }
+
+  /** How many of a topic's partitions have a number below a limit. */
+  public int countBelow(int limit, String topic) {
+    int count = 0;
+    int left = limit;
+    for (Run run : runs) {
+      int taken = Math.min(left, run.most());
+      count += run.topic.equals(topic) ? taken : 0;
+      left -= taken;
+    }
+    return count;
+  }
+
+  /** Whether a number stands for any partition. */
+  public boolean has(int number) {
+    return number < runs.stream().mapToLong(Run::most).sum();
   }
 
   public List<String> topics() {

@@ -8,9 +8,10 @@ import java.util.regex.Pattern;
 
 /**
  * The names of everything that a job keeps in Kafka. Each version of the job has its own group, and
- * its own topics between readers and mergers. The rest are shared by all versions.
+ * its own topics between readers and mergers. The rest are shared by all versions. Each of its
+ * sources has its own {@link #cuts} and {@link #inputEnds}.
  */
-public record TopicNames(String namespace, int jobVersion) {
+public record TopicNames(String namespace, int jobVersion, int source) {
 
   /** What Weir's own topics accept: room for the largest partial. */
   public static final int LARGEST_RECORD_BYTES = 16 << 20;
@@ -32,6 +33,18 @@ public record TopicNames(String namespace, int jobVersion) {
   /** The names for a job's first version. */
   public TopicNames(String namespace) {
     this(namespace, 1);
+  }
+
+  public TopicNames(String namespace, int jobVersion) {
+    this(namespace, jobVersion, 0);
+  }
+
+  public TopicNames ofSource(int number) {
+    return new TopicNames(namespace, jobVersion, number);
+  }
+
+  private String ownedBySource(String name) {
+    return namespace + "." + name + (source == 0 ? "" : "-" + (source + 1));
   }
 
   public TopicNames ofVersion(int version) {
@@ -145,7 +158,7 @@ public record TopicNames(String namespace, int jobVersion) {
 
   /** For windows by arrival, in place of the clock topic: each boundary's offsets, as JSON. */
   public String cuts() {
-    return namespace + ".cuts";
+    return ownedBySource("cuts");
   }
 
   /**
@@ -163,7 +176,7 @@ public record TopicNames(String namespace, int jobVersion) {
 
   /** How far the input has reached, and what it has lost. */
   public String inputEnds() {
-    return namespace + ".input-ends";
+    return ownedBySource("input-ends");
   }
 
   /** A copy of each schema that nodes have had from a registry. Only such a job has it. */
@@ -221,6 +234,8 @@ public record TopicNames(String namespace, int jobVersion) {
     return all().contains(topic)
         || ofComposers().contains(topic)
         || topic.equals(cuts())
+        || topic.startsWith(cuts() + "-")
+        || topic.startsWith(inputEnds() + "-")
         || topic.equals(schemas())
         || topic.startsWith(table(""))
         || topic.startsWith(clock() + "-");

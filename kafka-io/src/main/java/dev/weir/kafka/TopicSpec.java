@@ -37,12 +37,25 @@ public record TopicSpec(
   /** The topics that are needed to agree a manifest. */
   public static List<TopicSpec> unsharded(TopicNames topics, boolean byArrival) {
     return List.of(
-        byArrival
-            ? keptFor(Duration.ofDays(7), topics.cuts(), 1).flushed()
-            : ofClock(topics.clock()),
+        byArrival ? ofCuts(topics) : ofClock(topics.clock()),
         keptForEver(topics.job()).flushed(),
         keptFor(Duration.ofHours(1), topics.status(), 1).neverFlushed(),
         keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
+  }
+
+  private static TopicSpec ofCuts(TopicNames topics) {
+    return keptFor(Duration.ofDays(7), topics.cuts(), 1).flushed();
+  }
+
+  private static TopicSpec ofInputEnds(TopicNames topics) {
+    return compacted(topics.inputEnds(), 2).flushed();
+  }
+
+  /** Those that each of a job's several sources needs. */
+  public static List<TopicSpec> ofSource(TopicNames ofSource, boolean byArrival) {
+    return byArrival
+        ? List.of(ofInputEnds(ofSource), ofCuts(ofSource))
+        : List.of(ofInputEnds(ofSource));
   }
 
   /** A topic that is written only to read brokers' clocks. */
@@ -61,7 +74,7 @@ public record TopicSpec(
         keptFor(Duration.ofDays(2), topics.sums(), 2),
         keptLong(Duration.ofDays(400), topics.rollups(), 2),
         keptLong(Duration.ofDays(65), topics.quarterHours(), 1),
-        compacted(topics.inputEnds(), 2).flushed(),
+        ofInputEnds(topics),
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),

@@ -4,6 +4,8 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobSource;
+import dev.weir.core.job.SourceJobs;
 import dev.weir.core.sample.DecodeGate;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.RegistryDecoder;
@@ -12,9 +14,11 @@ import dev.weir.query.binary.ValidatingBinaryEventReader;
 import dev.weir.query.json.JsonEventReader;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableReadyGate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,18 +35,29 @@ public final class Decoders {
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
-    Decoder values = ofValues(job);
-    return job.encoding()
+    if (!job.sources().areSeveral()) {
+      return withRegistry(job.encoding(), ofValues(job, ofMembers(job)));
+    }
+    List<Decoder> bySource = new ArrayList<>();
+    for (JobSource source : job.sources().list()) {
+      Decoder members = new SourceMembersDecoder(job, bySource.size());
+      bySource.add(withRegistry(source.encoding(), ofValues(job, members)));
+    }
+    return new SourcesDecoder(bySource);
+  }
+
+  private static Decoder withRegistry(Encoding encoding, Decoder values) {
+    return encoding
         .registry()
         .<Decoder>map(address -> new RegistryDecoder(address, values))
         .orElse(values);
   }
 
-  private static Decoder ofValues(Job job) {
+  private static Decoder ofValues(Job job, Decoder members) {
     if (job.slotFields().isEmpty()) {
-      return ofFields(job);
+      return ofFields(job, members);
     }
-    Decoder placing = new EventTimeDecoder(job, ofFields(job));
+    Decoder placing = new EventTimeDecoder(job, ofFields(job, members));
     return job.keySeparator().isEmpty() || job.keyGivesStratum()
         ? placing
         : new KeyOverridingDecoder(job, placing);
@@ -67,8 +82,7 @@ public final class Decoders {
         : new PeeklessDecoder(job, new JsonEventReader(job));
   }
 
-  private static Decoder ofFields(Job job) {
-    Decoder members = ofMembers(job);
+  private static Decoder ofFields(Job job, Decoder members) {
     if (!computes(job)) {
       return members;
     }
@@ -101,6 +115,11 @@ public final class Decoders {
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */
   public static boolean hasCheapPeek(Job job) {
+    if (job.sources().areSeveral()) {
+      return !peekComputes(job)
+          && IntStream.range(0, job.sources().count())
+              .anyMatch(s -> hasCheapPeek(SourceJobs.of(job, s)));
+    }
     boolean searches =
         JsonEventReader.isFlat(job) || (job.keyGivesStratum() && NestedSizesDecoder.canRead(job));
     return ((isJson(job) && searches) || computes(job))

@@ -9,9 +9,11 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.JobSource;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultOutput;
 import dev.weir.core.job.SetupException;
+import dev.weir.query.sql.SourceTables;
 import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +24,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns the text of a job file into a {@link Job}. The format is in {@code docs/job-file.md}. */
@@ -86,6 +90,7 @@ public final class JobFile {
       YamlPitfalls.check(yaml);
     }
     file.allowOnly(
+        SourceSettingsParser.SOURCES,
         "topic",
         "format",
         "schema",
@@ -109,24 +114,36 @@ public final class JobFile {
         "tolerance",
         "results",
         "results_codec");
-    String topic = topicName(file.require("topic", "impressions"));
-    SqlTableSchema schema =
-        new SqlTableSchema(
-            topic,
-            FieldSettingsParser.read(file.require("fields", "{region: {type: text}}"), rules),
-            LookupTableSettingsParser.read(file, rules),
-            rules);
-    Encoding encoding = EncodingSettingsParser.read(file, schema.fields(), rules);
+    List<JobSource> declared = SourceSettingsParser.read(file, rules);
+    JobSource first = declared.get(0);
+    var tables = LookupTableSettingsParser.read(file, rules);
+    Optional<SourceTables> several =
+        Optional.of(declared).filter(all -> all.size() > 1).map(SourceTables::of);
+    SqlTableSchema schema;
+    QuerySettingsParser.PaneQueries asked;
+    do {
+      schema =
+          several.isPresent()
+              ? new SqlTableSchema(several.get(), tables, rules)
+              : new SqlTableSchema(first.name(), first.fields(), tables, rules);
+      asked = QuerySettingsParser.read(file, schema);
+      several = several.isPresent() ? several.get().promoting(schema.fields()) : several;
+    } while (several.isPresent());
 
-    QuerySettingsParser.PaneQueries asked = QuerySettingsParser.read(file, schema);
-
-    Optional<Character> keySeparator = file.find("key").map(JobFile::keySeparator);
+    Optional<Character> keySeparator =
+        declared.stream().flatMap(source -> source.keySeparator().stream()).findFirst();
+    Encoding encoding =
+        declared.stream()
+            .map(JobSource::encoding)
+            .filter(each -> each.registry().isPresent())
+            .findFirst()
+            .orElse(first.encoding());
     Job job =
         new Job(
             file.find("namespace").map(JobFile::topicName).orElse("weir"),
-            topic,
+            first.topic(),
             schema.fields(),
-            strata(file, schema, asked.queries()),
+            strata(file, declared, schema, asked.queries()),
             keySeparator,
             asked.paneLengthMs(),
             asked.queries(),
@@ -145,7 +162,8 @@ public final class JobFile {
                 file.find("results_codec")
                     .map(JobFile::codec)
                     .orElse(ResultOutput.DEFAULT.codec())),
-            rules);
+            rules,
+            schema.sources());
     checkSums(job, file);
     return job.onShards(job.shards());
   }
@@ -229,7 +247,7 @@ public final class JobFile {
     return entry.name();
   }
 
-  private static char keySeparator(JobFileYamlNode key) {
+  static char keySeparator(JobFileYamlNode key) {
     String signs = key.text().replaceAll("[" + NAME_CHARACTERS + "]", "");
     if (signs.chars().distinct().count() > 1 || signs.chars().anyMatch(sign -> sign > 127)) {
       throw key.wrong("join field names with one ASCII sign and no spaces, as in region|type.");
@@ -238,19 +256,25 @@ public final class JobFile {
   }
 
   private static List<Integer> strata(
-      JobFileYamlNode file, SqlTableSchema schema, List<Query> queries) {
-    Optional<JobFileYamlNode> key = file.find("key");
+      JobFileYamlNode file, List<JobSource> declared, SqlTableSchema schema, List<Query> queries) {
+    Optional<List<Integer>> key =
+        declared.stream().map(JobSource::key).filter(fields -> !fields.isEmpty()).findFirst();
     Optional<JobFileYamlNode> strata = file.find("strata");
     if (key.isPresent() && strata.isPresent()) {
       throw strata.get().wrong("the fields of the key are the strata. Remove `strata` or `key`.");
     }
     List<Integer> chosen = defaultStrata(queries, schema.fields());
-    if (key.isPresent()) {
-      String separator = Pattern.quote(String.valueOf(keySeparator(key.get())));
-      chosen = stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
-    } else if (strata.isPresent()) {
+    if (strata.isPresent()) {
       List<String> names = strata.get().items().stream().map(JobFileYamlNode::text).toList();
       chosen = stratumFields(strata.get(), names, schema);
+    }
+    if (schema.sources().areSeveral()) {
+      Set<Integer> used = queries.stream().flatMap(Query::fields).collect(Collectors.toSet());
+      chosen =
+          SourceSettingsParser.strata(
+              schema.sources().list(), schema.fields(), chosen, summed(queries), used);
+    } else if (key.isPresent()) {
+      chosen = key.get();
     }
     List<Integer> slots =
         queries.stream()
@@ -263,6 +287,11 @@ public final class JobFile {
     return keyMustSuffice
         ? chosen
         : Stream.concat(chosen.stream(), slots.stream()).distinct().toList();
+  }
+
+  static List<Integer> keyFields(JobFileYamlNode key, SqlTableSchema schema) {
+    String separator = Pattern.quote(String.valueOf(keySeparator(key)));
+    return stratumFields(key, List.of(key.text().split(separator, -1)), schema);
   }
 
   private static List<Integer> stratumFields(

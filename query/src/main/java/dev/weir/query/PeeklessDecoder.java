@@ -20,19 +20,28 @@ final class PeeklessDecoder implements Decoder {
   private final int[] stratumInputs;
 
   /** Null if the job reads no keys. */
-  private final KeyReader keys;
+  private final Keys keys;
+
+  private interface Keys {
+    boolean read(byte[] buffer, int start, int length, Event into);
+  }
 
   PeeklessDecoder(Job job, FullEventReader values) {
     this.job = job;
     this.values = values;
     summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
     stratumInputs = job.stratumInputs().stream().mapToInt(Integer::intValue).toArray();
+    keys = job.keySeparator().map(this::keysJoinedBy).orElse(null);
+  }
+
+  private Keys keysJoinedBy(char separator) {
+    if (job.sources().areSeveral()) {
+      return ((Decoder) values)::readKey; // Each source has a key of its own.
+    }
     List<FieldReader> parts =
         job.keyFields().stream().map(i -> new FieldReader(i, job.fields().get(i))).toList();
-    keys =
-        job.keySeparator()
-            .map(separator -> new KeyReader(parts, separator, job.rules()))
-            .orElse(null);
+    KeyReader reader = new KeyReader(parts, separator, job.rules());
+    return (buffer, start, length, into) -> reader.read(buffer, start, start + length, into);
   }
 
   /** A key gives the stratum, so an event with no size to find needs no look at all. */
@@ -53,7 +62,7 @@ final class PeeklessDecoder implements Decoder {
 
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
-    return keys != null && length > 0 && keys.read(buffer, start, start + length, into);
+    return keys != null && length > 0 && keys.read(buffer, start, length, into);
   }
 
   @Override

@@ -23,6 +23,11 @@ final class ReferencedFileInliner {
     YamlPitfalls.check(text); // Writing the file out again would hide them.
     boolean changed =
         inline(file, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
+    for (JobFileYamlNode source : SourceSettingsParser.entries(file)) {
+      changed |=
+          inline(
+              source, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
+    }
     for (JobFileYamlNode table :
         file.find(LookupTableSettingsParser.TABLES)
             .map(JobFileYamlNode::entries)

@@ -10,6 +10,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ShardFields;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Says in words what a job will do under load, from the compiled job that its nodes would use. */
 public final class JobExplanation {
@@ -42,9 +44,12 @@ public final class JobExplanation {
   private void describeJob() {
     lines.add(
         (job.composes()
-                ? "The job reads topic %s in panes of %s, and adds those into each query's windows."
-                : "The job reads topic %s in windows of %s.")
-            .formatted(job.topic(), duration(job.windowLengthMs())));
+                ? "The job reads %s in panes of %s, and adds those into each query's windows."
+                : "The job reads %s in windows of %s.")
+            .formatted(
+                (job.sources().areSeveral() ? "topics " : "topic ")
+                    + String.join(" and ", job.topics()),
+                duration(job.windowLengthMs())));
     for (FollowedTable table : FollowedTable.of(job)) {
       lines.add(
           "Table %s follows topic %s. A change is seen within two %s."
@@ -52,7 +57,7 @@ public final class JobExplanation {
     }
     lines.add("Every measure is exact while nodes have the CPU to decode every event.");
     String source =
-        job.keyGivesStratum()
+        job.keyGivesStratum() && hasKeys(Sources.ALL)
             ? "the record's key"
             : job.keySeparator().isPresent() ? "the record's key and value" : "the event's value";
     lines.add(
@@ -66,6 +71,10 @@ public final class JobExplanation {
     }
     lines.add(
         "With less still, ranges of offsets are skipped at random and every measure is extrapolated.");
+    if (job.sources().areSeveral()) {
+      lines.add(
+          "The heaviest source gives way first, so a measure that only lighter ones feed stays exact.");
+    }
     lines.add(
         job.bounds() == Job.Bounds.WORST_CASE
             ? "Bounds then assume nothing of what was skipped."
@@ -165,10 +174,31 @@ public final class JobExplanation {
                 : "from there to " + field.literal(Long.toString(limit)));
   }
 
+  /** Whether the keys of a set of sources give their events' strata. */
+  private boolean hasKeys(long sources) {
+    return IntStream.range(0, job.sources().list().size())
+        .allMatch(
+            s ->
+                !Sources.has(sources, s)
+                    || job.sources().list().get(s).keyGivesAll(job.keyFields()));
+  }
+
   private String describe(Aggregate aggregate, CompiledJob.Output output) {
     CompiledJob.Source source = output.sources().get(output.sourceOf().get(aggregate));
+    List<String> feeding =
+        IntStream.range(0, job.sources().list().size())
+            .filter(s -> Sources.has(source.fedBy(), s))
+            .mapToObj(s -> job.sources().list().get(s).name())
+            .toList();
+    return describe(aggregate, source)
+        + (feeding.isEmpty() ? "" : " It rests on " + String.join(" and ", feeding) + ".");
+  }
+
+  private String describe(Aggregate aggregate, CompiledJob.Source source) {
     if (aggregate.field() == Aggregate.COUNT) {
-      return job.keyGivesStratum() && compiled.terms().get(source.term()).knownFromKey()
+      return job.keyGivesStratum()
+              && hasKeys(source.fedBy())
+              && compiled.terms().get(source.term()).knownFromKey()
           ? "a count, taken from the keys, so exact until ranges are skipped."
           : "a count, estimated from the events that are decoded.";
     }

@@ -9,6 +9,8 @@ import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.SourceJobs;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.Validity;
 import dev.weir.query.Decoders;
 import dev.weir.query.binary.SavedSchema;
@@ -38,6 +40,14 @@ public final class JobTrial {
   private final Job job;
   private final TopicSample sample;
   private final Validity validity;
+  private final int source;
+
+  /** Those that read the sample's source. */
+  private final List<Query> queries;
+
+  /** Of one of several sources, it judges the fields under the names that they have there. */
+  private final JobTrial ofOwnFields;
+
   private final List<FieldTrial> fields;
   private final Map<String, Integer> leftOutByQuery = new HashMap<>();
 
@@ -51,6 +61,11 @@ public final class JobTrial {
     this.job = job;
     this.sample = sample;
     validity = new Validity(job);
+    source = Math.max(0, job.topics().indexOf(sample.topic()));
+    queries =
+        job.queries().stream().filter(query -> Sources.has(job.sourcesOf(query), source)).toList();
+    ofOwnFields =
+        job.sources().areSeveral() ? new JobTrial(SourceJobs.of(job, source), sample) : this;
     fields = job.fields().stream().map(FieldTrial::new).toList();
     job.encoding().registry().ifPresent(SavedSchema::giveUpIfSilent);
     Query ofAll = reading(IntStream.range(0, job.members().size()).boxed().toList());
@@ -65,8 +80,10 @@ public final class JobTrial {
         "", some, Condition.ALWAYS, List.of(), like.target(), like.confidence(), like.deadlineMs());
   }
 
-  private Decoder decoderFor(List<Query> queries) {
-    return Decoders.of(job.with(queries, job.labelsPerStratum()));
+  private Decoder decoderFor(List<Query> some) {
+    Decoder decoder = Decoders.of(job.with(some, job.labelsPerStratum()));
+    decoder.beginSource(source);
+    return decoder;
   }
 
   private long arrivalMs(TopicSample.Entry entry) {
@@ -88,7 +105,7 @@ public final class JobTrial {
       IntStream.range(0, fields.size()).forEach(field -> addField(field, event, entry));
     }
     Set<Integer> lateSlots = new HashSet<>();
-    for (Query query : job.queries()) {
+    for (Query query : queries) {
       boolean isValid = problem == null || validity.passes(validity.ruleOf(query), event);
       Optional<Integer> lateSlot =
           query
@@ -143,8 +160,14 @@ public final class JobTrial {
   /** A table of the fields, and of any expression that failed, and then a line for each query. */
   public String report() {
     List<FieldTrial> shown =
-        fields.stream()
-            .filter(each -> each.field.computation().isEmpty() || each.invalid + each.late > 0)
+        Stream.concat(
+                ofOwnFields.fields.stream().filter(each -> each.field.computation().isEmpty()),
+                fields.stream()
+                    .filter(
+                        each ->
+                            each.field.computation().isEmpty()
+                                ? job.sources().areSeveral() && each.late > 0
+                                : each.invalid + each.late > 0))
             .toList();
     int width = shown.stream().mapToInt(each -> each.field.name().length()).reduce(5, Math::max);
     String row = "  %-" + width + "s  %7s  %7s  %7s  %s";
@@ -168,7 +191,7 @@ public final class JobTrial {
         .filter(JobTrial::isFollowedRow)
         .map(each -> "%s of the events find %s.".formatted(share(each.found), each.field.name()))
         .forEach(lines::add);
-    job.queries().stream()
+    queries.stream()
         .filter(query -> !isTooMany(leftOut(query)))
         .map(this::leavesOut)
         .forEach(lines::add);
@@ -185,8 +208,8 @@ public final class JobTrial {
   /** Empty if the job suits these events. */
   public List<String> faults() {
     return Stream.concat(
-            job.queries().stream().filter(query -> isTooMany(leftOut(query))).map(this::leavesOut),
-            fields.stream()
+            queries.stream().filter(query -> isTooMany(leftOut(query))).map(this::leavesOut),
+            ofOwnFields.fields.stream()
                 .filter(
                     each -> each.field.computation().isEmpty() && each.found + each.invalid == 0)
                 .map(
@@ -198,7 +221,7 @@ public final class JobTrial {
 
   /** The queries that leave out many more of the same events than they do in another version. */
   public List<String> queriesWorseThanIn(JobTrial other) {
-    return job.queries().stream()
+    return queries.stream()
         .filter(
             query ->
                 isTooMany(

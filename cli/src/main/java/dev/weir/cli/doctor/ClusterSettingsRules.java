@@ -82,13 +82,19 @@ public final class ClusterSettingsRules {
    */
   public static List<DoctorFinding> of(
       ClusterFacts facts, String inputTopic, boolean byArrival, List<TopicSpec> own) {
+    return of(facts, Map.of(inputTopic, byArrival), own);
+  }
+
+  /** The same for several input topics, each with whether it may be by arrival. */
+  public static List<DoctorFinding> of(
+      ClusterFacts facts, Map<String, Boolean> inputs, List<TopicSpec> own) {
     ClusterSettingsRules diagnosis = new ClusterSettingsRules(facts);
     diagnosis.checkBrokers();
     diagnosis.checkBrokersLimits();
     for (Topic topic : facts.topics()) {
-      if (topic.name().equals(inputTopic)) {
+      if (inputs.containsKey(topic.name())) {
         diagnosis.checkDurability(topic);
-        diagnosis.checkInput(topic, byArrival);
+        diagnosis.checkInput(topic, inputs.get(topic.name()));
       } else if (topic.name().equals(TopicNames.TRANSACTION_LOG)) {
         diagnosis.checkFlush(
             topic,

@@ -56,7 +56,9 @@ public final class FlattenersByJobVersion {
             > 1;
     long untilMs = hadOtherWindows ? version.firstWindowMs() : 0;
     return queryIn(job)
-        .map(found -> new ResultFlattener(job, found, version.byArrival(), withSchema, untilMs));
+        .map(
+            found ->
+                new ResultFlattener(job, found, version.arrival() != null, withSchema, untilMs));
   }
 
   private Optional<Query> queryIn(Job job) {

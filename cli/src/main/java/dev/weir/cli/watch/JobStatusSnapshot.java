@@ -63,8 +63,7 @@ public record JobStatusSnapshot(
   public static JobStatusSnapshot read(KafkaSettings kafka, Job job, JobManifest manifest) {
     TopicNames topics = new TopicNames(job.namespace());
     KafkaHealthReport state =
-        BrokerLivenessProbe.look(
-            kafka, topics, Optional.of(new InputProbeConfig(job.topic(), manifest.byArrival())));
+        BrokerLivenessProbe.look(kafka, topics, Optional.of(InputProbeConfig.of(job, manifest)));
     long nowMs = System.currentTimeMillis();
     ClusterState cluster = new ClusterState();
     readAll(
@@ -106,12 +105,12 @@ public record JobStatusSnapshot(
     if (members.stream()
             .noneMatch(node -> !node.silent() && node.status().roles().contains("merger"))
         && state.down().isEmpty()
-        && state.input().fault().isEmpty()) {
+        && state.hasFitInputs()) {
       troubles.addAll(doubts(kafka, job));
     }
     return new JobStatusSnapshot(
         job.namespace(),
-        job.topic(),
+        String.join(", ", job.topics()),
         manifest.shards(),
         members.stream().filter(node -> !node.silent()).map(ClusterState.Member::status).toList(),
         List.copyOf(latest.values()),

@@ -69,7 +69,7 @@ final class PaneInputCounts {
   static PaneInputCounts of(PaneColumns columns, List<PaneResult> shards) {
     PaneInputCounts all = new PaneInputCounts(columns);
     for (PaneResult pane : shards) {
-      Result result = pane.result();
+      Result result = pane.result().seenBy(columns.job, columns.query);
       all.events = Math.max(all.events, result.events());
       all.decoded = Math.max(all.decoded, result.eventsDecoded());
       all.unopened = Math.max(all.unopened, result.eventsUnopened());

@@ -3,6 +3,7 @@ package dev.weir.core.compose;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.InputCounts;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.UnrecountableReason;
@@ -76,7 +77,9 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
     out.number(result.eventsMissing().orElse(-1)).number(result.eventsUnread());
     result.invalid().write(out).list(result.answers(), PaneResult::write);
     result.edges().write(out);
-    return out.flag(recounted).text(obstacle.map(Enum::name).orElse(null)).seal();
+    out.flag(recounted).text(obstacle.map(Enum::name).orElse(null));
+    return (result.bySource().isEmpty() ? out : out.list(result.bySource(), InputCounts::write))
+        .seal();
   }
 
   private static void write(Result.Answer answer, WireWriter out) {
@@ -117,10 +120,13 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
             InvalidEvents.read(in),
             in.list(from -> readAnswer(compiled, from)),
             WindowEdges.read(in),
-            Stragglers.NONE);
-    return in.last(
-        new PaneResult(
-            result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));
+            Stragglers.NONE,
+            List.of());
+    boolean recounted = in.flag();
+    var obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
+    List<InputCounts> bySource =
+        in.remaining() > Integer.BYTES ? in.list(InputCounts::read) : List.of();
+    return in.last(new PaneResult(result.withSources(bySource), recounted, obstacle));
   }
 
   private static OptionalLong knownUnlessNegative(long count) {

@@ -63,7 +63,7 @@ final class ShardPaneAnswer {
     this.answer = answer;
     rows = PaneRowsCodec.columnsOf(answer.rows());
     shard = columns.spansShards ? 0 : result.shard();
-    skipped = result.eventsUnopened() > 0;
+    skipped = result.seenBy(columns.job, columns.query).eventsUnopened() > 0;
     hasWorstCase =
         answer.reasons().contains(Result.Reason.MISSING_INPUT)
             || (skipped && columns.job.bounds() == Job.Bounds.WORST_CASE)

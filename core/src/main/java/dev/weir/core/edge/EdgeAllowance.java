@@ -2,10 +2,15 @@ package dev.weir.core.edge;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.SourceReach;
+import dev.weir.core.job.Sources;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -13,8 +18,28 @@ import java.util.stream.IntStream;
  * boundaries. Each offset in doubt gets its worst case.
  *
  * @param columns the measure that each bound of a row is of; empty for one that is computed
+ * @param spared the measures to which no source that is in doubt can add
  */
-public record EdgeAllowance(Job job, List<Optional<Measure>> columns, WindowEdges edges) {
+public record EdgeAllowance(
+    Job job, List<Optional<Measure>> columns, WindowEdges edges, Set<Measure> spared) {
+  public EdgeAllowance(Job job, List<Optional<Measure>> columns, WindowEdges edges) {
+    this(job, columns, edges, sparedAmong(job, columns, edges));
+  }
+
+  private static Set<Measure> sparedAmong(
+      Job job, List<Optional<Measure>> columns, WindowEdges edges) {
+    if (edges.sources() == Sources.ALL) {
+      return Set.of();
+    }
+    SourceReach reach = new SourceReach(job.sources(), job.fields());
+    return columns.stream()
+        .flatMap(Optional::stream)
+        .filter(
+            m ->
+                m.aggregates()
+                    .allMatch(a -> (reach.of(Condition.ALWAYS, a) & edges.sources()) == 0))
+        .collect(Collectors.toSet());
+  }
 
   /** The most by which the truth of a sum or a count can exceed what the cuts hold. */
   public double above(Measure sum) {
@@ -27,7 +52,9 @@ public record EdgeAllowance(Job job, List<Optional<Measure>> columns, WindowEdge
   }
 
   private double worth(Measure sum, double events) {
-    return sum.factor().apply(events * job.mostPerEvent(sum.numerator()), 1);
+    return spared.contains(sum)
+        ? 0
+        : sum.factor().apply(events * job.mostPerEvent(sum.numerator()), 1);
   }
 
   /** Widens one row's bounds, and leaves its estimates. */
@@ -37,6 +64,9 @@ public record EdgeAllowance(Job job, List<Optional<Measure>> columns, WindowEdge
 
   private Bound widen(List<Bound> row, int column) {
     Bound bound = row.get(column);
+    if (columns.get(column).filter(spared::contains).isPresent()) {
+      return bound;
+    }
     Optional<Measure> given = columns.get(column).filter(Measure::isOfSums);
     double floor = given.filter(measure -> !job.isSigned(measure)).isPresent() ? 0 : Bound.NO_LOW;
     if (given.filter(Measure::isAdditive).isPresent()) {

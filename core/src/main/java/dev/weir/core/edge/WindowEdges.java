@@ -1,5 +1,6 @@
 package dev.weir.core.edge;
 
+import dev.weir.core.job.Sources;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Optional;
@@ -9,8 +10,17 @@ import java.util.Optional;
  * between its windows, so a run has that of its two ends alone.
  *
  * @param byTimestamps whether producers' timestamps placed any of its cuts
+ * @param sources the set of the job's sources whose cuts the doubt may be about
  */
-public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
+public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, long sources) {
+  public WindowEdges {
+    sources = start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE) ? Sources.ALL : sources;
+  }
+
+  public WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
+    this(byTimestamps, start, end, Sources.ALL);
+  }
+
   public static final WindowEdges SOUND = new WindowEdges(false, CutDoubt.NONE, CutDoubt.NONE);
 
   /** For a window that lacks a cut. It may share offsets with its neighbour. */
@@ -19,6 +29,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
 
   private static final int BY_TIMESTAMPS = 1;
   private static final int DOUBT_FOLLOWS = 2;
+  private static final int SOURCES_FOLLOW = 4;
 
   public boolean isSound() {
     return start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE);
@@ -41,8 +52,32 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
   /** The edges of this run together with the one that follows it. */
   public WindowEdges then(WindowEdges next) {
     return isKnown() && next.isKnown()
-        ? new WindowEdges(byTimestamps || next.byTimestamps, start, next.end)
-        : UNKNOWN;
+        ? new WindowEdges(
+            byTimestamps || next.byTimestamps, start, next.end, doubted() | next.doubted())
+        : new WindowEdges(true, CutDoubt.UNKNOWN, CutDoubt.UNKNOWN, doubted() | next.doubted());
+  }
+
+  private long doubted() {
+    return isSound() ? 0 : sources;
+  }
+
+  /** These edges as those of one of several sources. */
+  public WindowEdges ofSource(int source) {
+    return new WindowEdges(byTimestamps, start, end, 1L << source);
+  }
+
+  /** The edges of one window, in this source and another together. */
+  public WindowEdges beside(WindowEdges other) {
+    return new WindowEdges(
+        byTimestamps || other.byTimestamps,
+        start.plus(other.start),
+        end.plus(other.end),
+        doubted() | other.doubted());
+  }
+
+  /** As they are for what only a set of sources feeds. */
+  public WindowEdges seenBy(long feeding) {
+    return (sources & feeding) == 0 ? withoutDoubt() : this;
   }
 
   /** The edges of an earlier run, which may have no windows, together with this one. */
@@ -56,7 +91,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
    */
   public WindowEdges inEventTime() {
     return isKnown()
-        ? new WindowEdges(byTimestamps, CutDoubt.NONE, new CutDoubt(0, end.after()))
+        ? new WindowEdges(byTimestamps, CutDoubt.NONE, new CutDoubt(0, end.after()), sources)
         : this;
   }
 
@@ -66,9 +101,15 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
 
   /** Sound edges are written as the one flag that formats before 4 have. */
   public void write(WireWriter out) {
-    out.number((byTimestamps ? BY_TIMESTAMPS : 0) | (isSound() ? 0 : DOUBT_FOLLOWS));
+    out.number(
+        (byTimestamps ? BY_TIMESTAMPS : 0)
+            | (isSound() ? 0 : DOUBT_FOLLOWS)
+            | (sources == Sources.ALL ? 0 : SOURCES_FOLLOW));
     if (!isSound()) {
       out.number(start.before()).number(start.after()).number(end.before()).number(end.after());
+    }
+    if (sources != Sources.ALL) {
+      out.number(sources);
     }
   }
 
@@ -80,6 +121,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
         : new WindowEdges(
             byTimestamps,
             new CutDoubt(in.number(), in.number()),
-            new CutDoubt(in.number(), in.number()));
+            new CutDoubt(in.number(), in.number()),
+            (bits & SOURCES_FOLLOW) == 0 ? Sources.ALL : in.number());
   }
 }

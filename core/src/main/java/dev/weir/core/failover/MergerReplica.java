@@ -177,7 +177,7 @@ public final class MergerReplica {
       log.followPartials(ledgerAtStart.resumeOffset());
       merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
       merger.spillsTo(log.spool());
-      merger.windowsAreByArrival(log.isByArrival());
+      merger.windowsAreByArrivalIn(log::isByArrival);
       owedSinceMs = merger.owedSinceMs();
       leadership.caughtUp();
     }
@@ -233,7 +233,7 @@ public final class MergerReplica {
       return;
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
-    merger.inputHas(log.inputGaps());
+    merger.sourcesHave(log.inputGaps());
     merger.inputHas(partitions.getAsInt());
     // In this order, since the answer that ends a check may tell of a transaction.
     merger.transactionsAreCheckedTo(log.transactionsCheckedToMs());

@@ -40,8 +40,8 @@ public interface ShardLog extends FencedLog {
   /** How many partitions the input has, once that is known for every window that has ended. */
   OptionalInt inputPartitions();
 
-  /** Whether windows lie between recorded cuts. */
-  default boolean isByArrival() {
+  /** Whether a partition's windows lie between recorded cuts. */
+  default boolean isByArrival(int partition) {
     return false;
   }
 
@@ -60,9 +60,9 @@ public interface ShardLog extends FencedLog {
     return Long.MAX_VALUE;
   }
 
-  /** Where the input has lost its tail, or may have. */
-  default InputGaps inputGaps() {
-    return InputGaps.NONE;
+  /** By source, where the input has lost its tail, or may have. */
+  default List<InputGaps> inputGaps() {
+    return List.of(InputGaps.NONE);
   }
 
   /**

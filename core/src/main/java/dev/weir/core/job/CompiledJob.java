@@ -36,8 +36,9 @@ public final class CompiledJob {
    * Where an aggregate comes from: a term, added over the strata that pass a condition.
    *
    * @param division for a breakdown query, the index in {@link #divisions()} of its rows
+   * @param fedBy the set of the job's {@link Sources} whose events can add to it
    */
-  public record Source(int term, int channel, Condition strata, int division) {}
+  public record Source(int term, int channel, Condition strata, int division, long fedBy) {}
 
   /** A term that a breakdown divides by fields outside the stratum. Each has its own rows. */
   public record Division(int term, List<Integer> fields) {}
@@ -58,6 +59,11 @@ public final class CompiledJob {
   public record Output(
       Query query, boolean breakdown, List<Source> sources, Map<Aggregate, Integer> sourceOf) {
 
+    /** The set of the job's {@link Sources} that the query reads. */
+    public long fedBy() {
+      return sources.get(0).fedBy();
+    }
+
     /** The sources that some measure adds or divides. */
     public int[] measuredSources() {
       return query.measures().stream()
@@ -73,6 +79,7 @@ public final class CompiledJob {
 
   private final Job job;
   private final Validity validity;
+  private final SourceReach reach;
   private final int longestStratumBytes;
   private final int longestLabelBytes;
   private final List<Integer> summedFields;
@@ -93,6 +100,7 @@ public final class CompiledJob {
     this.job = job;
     summedFields = job.summedFields();
     validity = new Validity(job);
+    reach = new SourceReach(job.sources(), job.fields());
     for (int channel = 0; channel < channels(); channel++) {
       terms.add(
           new Term(
@@ -183,15 +191,16 @@ public final class CompiledJob {
                 (part.fields().allMatch(job.strata()::contains) ? onStrata : onEvents).add(part));
     Condition strata = new Condition.All(onStrata);
     Condition residual = new Condition.All(onEvents);
+    long fedBy = reach.of(query.where(), aggregate);
     int rule = validity.ruleOf(query);
     if (job.isBreakdown(query)) {
       int term = intern(terms, new Term(channel, residual, false, rule));
       Division division = new Division(term, labelFields(query));
-      return new Source(term, channel, strata, intern(divisions, division));
+      return new Source(term, channel, strata, intern(divisions, division), fedBy);
     }
     Term term =
         new Term(channel, residual, channel == 0 && onEvents.isEmpty() && aggregate.isSum(), rule);
-    return new Source(intern(terms, term), channel, strata, -1);
+    return new Source(intern(terms, term), channel, strata, -1, fedBy);
   }
 
   private List<Integer> labelFields(Query query) {

@@ -52,6 +52,9 @@ public interface Decoder {
     int keyLength();
   }
 
+  /** Says which of the job's {@link Sources} the next batches are of. At first it is the first. */
+  default void beginSource(int source) {}
+
   /** Says which pane the next events are in. Only a job in event time needs to know. */
   default void beginBatch(long paneStartMs, KafkaRecord inHand) {}
 
@@ -77,6 +80,11 @@ public interface Decoder {
   /** False if every peek is a decode, so that a reader which is behind can only skip. */
   default boolean gainsByShedding() {
     return true;
+  }
+
+  /** The same for one of the job's sources. */
+  default boolean gainsByShedding(int source) {
+    return gainsByShedding();
   }
 
   /**

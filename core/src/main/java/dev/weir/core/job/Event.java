@@ -154,4 +154,15 @@ public final class Event {
       }
     }
   }
+
+  /** Sets a field to one of another event, whose fields may be others. */
+  public void take(int field, Event from, int theirs) {
+    if (from.isNumber(theirs)) {
+      setNumber(field, from.numbers[theirs]);
+    } else if (from.has(theirs)) {
+      setText(field, from.buffers[theirs], from.starts[theirs], from.lengths[theirs]);
+    } else {
+      setNull(field);
+    }
+  }
 }

@@ -50,4 +50,9 @@ public interface FieldFormula {
   default FieldFormula withoutRows() {
     return this;
   }
+
+  /** Whether its inputs settle its value for good, as they do not if it looks in a table. */
+  default boolean needsOnlyItsInputs() {
+    return false;
+  }
 }

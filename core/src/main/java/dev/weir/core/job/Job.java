@@ -14,12 +14,14 @@ import java.util.stream.Stream;
  * are all null. An invalid event without one counts for nothing.
  *
  * @param namespace the prefix of Weir's own topics and groups
+ * @param topic the first, if it has several {@code sources}
  * @param strata the fields that make a stratum, none optional; in key order if there is a key
  * @param keySeparator the ASCII character between the parts of a key, if the job reads keys
  * @param shards how many mergers share the groups, or 0 to choose from the input's partitions
  * @param labelsPerStratum how many values of its fields a breakdown sums in each stratum
  * @param rowsPerStratum how many rows it samples among those with other values
  * @param peek if false, a summed field's size is always its cap
+ * @param encoding of several sources, that of the first with a registry, or else of the first
  * @param tolerance the share of a range's events that may be late or invalid before a total is
  *     degraded and a bill is refused
  * @param rules those by which its file was read, which also say how its events are read
@@ -41,7 +43,8 @@ public record Job(
     Encoding encoding,
     double tolerance,
     ResultOutput output,
-    JobFileRules rules) {
+    JobFileRules rules,
+    Sources sources) {
 
   public static final double DEFAULT_TOLERANCE = 0.001;
 
@@ -77,7 +80,8 @@ public record Job(
         Encoding.JSON,
         DEFAULT_TOLERANCE,
         ResultOutput.DEFAULT,
-        JobFileRules.CURRENT);
+        JobFileRules.CURRENT,
+        Sources.ONE);
   }
 
   /** What a bound assumes of the offsets that were skipped. */
@@ -133,6 +137,15 @@ public record Job(
   }
 
   private Job with(List<Field> otherFields, List<Query> otherQueries, int labels, int otherShards) {
+    return with(otherFields, otherQueries, labels, otherShards, sources);
+  }
+
+  private Job with(
+      List<Field> otherFields,
+      List<Query> otherQueries,
+      int labels,
+      int otherShards,
+      Sources otherSources) {
     return new Job(
         namespace,
         topic,
@@ -150,7 +163,37 @@ public record Job(
         encoding,
         tolerance,
         output,
-        rules);
+        rules,
+        otherSources);
+  }
+
+  /** The same job, knowing which source each of a running job's partitions is of. */
+  public Job numberedBy(Sources.Numbering numbering) {
+    return with(fields, queries, labelsPerStratum, shards, sources.numberedBy(numbering));
+  }
+
+  /** The topics that it reads, by source. */
+  public List<String> topics() {
+    return sources.areSeveral()
+        ? sources.list().stream().map(JobSource::topic).toList()
+        : List.of(topic);
+  }
+
+  /** The number of a partition's source, or {@link Sources#NONE}. */
+  public int sourceOf(int partition) {
+    Optional<String> its = sources.topicOf(partition);
+    return its.isEmpty() ? 0 : topics().indexOf(its.get());
+  }
+
+  /** Whether one of its queries reads a source that an earlier version did not have. */
+  public boolean readsMoreThan(Job earlier, Query query) {
+    return IntStream.range(earlier.sources.count(), sources.count())
+        .anyMatch(source -> Sources.has(sourcesOf(query), source));
+  }
+
+  /** The set of sources that a query reads. */
+  public long sourcesOf(Query query) {
+    return new SourceReach(sources, fields).of(query.where());
   }
 
   /** The fields that are read from an event. They come before those that are computed. */

@@ -103,4 +103,9 @@ public record PositiveOrNegativePart(int field, boolean negative) implements Fie
             .orElseThrow();
     return new Aggregate(part, whole.filter());
   }
+
+  @Override
+  public boolean needsOnlyItsInputs() {
+    return true;
+  }
 }

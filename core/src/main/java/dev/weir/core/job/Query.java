@@ -50,7 +50,7 @@ public record Query(
   }
 
   /** The fields that it groups by, tests or measures, perhaps more than once. */
-  Stream<Integer> fields() {
+  public Stream<Integer> fields() {
     Stream<Integer> measured =
         measures.stream()
             .flatMap(Measure::aggregates)

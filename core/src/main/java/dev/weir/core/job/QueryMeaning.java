@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +26,26 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
             .map(i -> describe(job, i) + " as " + query.aliases().get(i))
             .collect(joining(", "));
     return new QueryMeaning(
-        groupBy + " where " + describe(job, query.where()),
+        groupBy + " where " + describeRows(job, query),
         query.measures().stream().map(m -> Map.entry(m.name(), describe(job, m))).toList());
+  }
+
+  /** A query of a job's first topic keeps its meaning when other sources are added. */
+  private static String describeRows(Job job, Query query) {
+    if (!job.sources().areSeveral()) {
+      return describe(job, query.where());
+    }
+    long read = job.sourcesOf(query);
+    Condition ofSources = job.sources().only(read);
+    List<Condition> rest =
+        Terms.conjuncts(query.where()).filter(part -> !part.equals(ofSources)).toList();
+    List<String> topics =
+        IntStream.range(0, job.sources().count())
+            .filter(s -> Sources.has(read, s))
+            .mapToObj(job.topics()::get)
+            .toList();
+    return describe(job, rest.size() == 1 ? rest.get(0) : new Condition.All(rest))
+        + (topics.equals(List.of(job.topic())) ? "" : " from " + topics);
   }
 
   /** For a composed query: what its panes hold, and in which windows it counts an event. */

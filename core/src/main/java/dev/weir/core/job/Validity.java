@@ -22,8 +22,9 @@ public final class Validity {
    *
    * @param needed for each field that they read, the events in which it must be good
    * @param keyCounts whether a key makes an invalid event count. In event time it has no window.
+   * @param sources the set of those that they read
    */
-  private record Rule(Map<Integer, Condition> needed, boolean keyCounts) {
+  private record Rule(Map<Integer, Condition> needed, boolean keyCounts, long sources) {
     boolean takesEveryEventOf(Rule other) {
       return other.needed.entrySet().containsAll(needed.entrySet())
           && (keyCounts || !other.keyCounts);
@@ -48,7 +49,7 @@ public final class Validity {
   private Rule everyField() {
     Map<Integer, Condition> needed = new HashMap<>();
     IntStream.range(0, job.fields().size()).forEach(field -> needed.put(field, Condition.ALWAYS));
-    return new Rule(needed, true);
+    return new Rule(needed, true, Sources.ALL);
   }
 
   private Rule fieldsOf(Query query) {
@@ -61,7 +62,7 @@ public final class Validity {
                         .anyMatch(how -> how.neededByQuery().containsKey(query.name())))
             .boxed();
     Stream.concat(query.fields(), computed).forEach(field -> need(field, query, needed));
-    return new Rule(needed, !query.isInEventTime());
+    return new Rule(needed, !query.isInEventTime(), job.sourcesOf(query));
   }
 
   private void need(int field, Query query, Map<Integer, Condition> needed) {
@@ -99,6 +100,17 @@ public final class Validity {
         .map(job.fields()::get)
         .filter(field -> field.computation().isEmpty())
         .collect(Collectors.toSet());
+  }
+
+  /** Whether a rule's queries read a source. An event of another is never invalid for them. */
+  public boolean reads(int rule, int source) {
+    return Sources.has(rules.get(rule).sources, source);
+  }
+
+  /** Whether any query of a source reads a field. */
+  public boolean isRead(int field, int source) {
+    return rules.stream()
+        .anyMatch(r -> Sources.has(r.sources, source) && r.needed.containsKey(field));
   }
 
   /** Whether any query reads a field. */

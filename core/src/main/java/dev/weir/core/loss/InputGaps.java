@@ -1,7 +1,10 @@
 package dev.weir.core.loss;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Where the input has lost events, and where it may have and nobody has accepted that. */
 public record InputGaps(Set<InputLoss> losses, List<InputDoubt> doubts) {
@@ -21,5 +24,20 @@ public record InputGaps(Set<InputLoss> losses, List<InputDoubt> doubts) {
 
   public boolean isInDoubt(long startMs, long endMs) {
     return doubts.stream().anyMatch(doubt -> doubt.touches(startMs, endMs));
+  }
+
+  /** With all lost up to a time, as when a topic is created again. The time may be negative. */
+  public InputGaps lostUntil(long timeMs) {
+    return timeMs < 0 ? this : plus(new InputGaps(Set.of(new InputLoss(0, 0, timeMs)), List.of()));
+  }
+
+  /** With those of another source. */
+  public InputGaps plus(InputGaps other) {
+    return new InputGaps(
+        Stream.concat(losses.stream(), other.losses.stream()).collect(Collectors.toSet()),
+        Stream.concat(doubts.stream(), other.doubts.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(InputDoubt::fromMs))
+            .toList());
   }
 }

@@ -61,6 +61,9 @@ final class BreakdownEstimator {
     }
 
     Bound bound(int source, ConfidenceConstants confidence, SkippedRangeBounds skipped) {
+      if (!skipped.isExtrapolated(source)) {
+        return bound(source, confidence);
+      }
       ErrorMargins whole = skipped.arms(group, source, confidence);
       double reach = Math.max(shed[source].reach(), skipped.reach(group, source));
       return possible(
@@ -96,7 +99,7 @@ final class BreakdownEstimator {
 
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
-  private final SkippedEvents skippedEvents;
+  private final List<SkippedEvents> skippedBySource;
   private final List<Part> parts = new ArrayList<>();
   private final List<Part> absentParts = new ArrayList<>();
   private final double[] unassigned;
@@ -109,10 +112,10 @@ final class BreakdownEstimator {
       CompiledJob compiled,
       CompiledJob.Output output,
       List<GroupSums> groups,
-      SkippedEvents skippedEvents) {
+      Function<CompiledJob.Source, SkippedEvents> skipped) {
     this.compiled = compiled;
     this.output = output;
-    this.skippedEvents = skippedEvents;
+    skippedBySource = output.sources().stream().map(skipped).toList();
     unassigned = new double[output.sources().size()];
     largestUnlisted = new double[unassigned.length];
     groupCount = groups.size();
@@ -169,6 +172,7 @@ final class BreakdownEstimator {
       Map<List<String>, Part> byLabels,
       Function<List<String>, Part> newPart) {
     CompiledJob.Source source = output.sources().get(s);
+    SkippedEvents skippedEvents = skippedBySource.get(s);
     RatioEstimator whole = group.estimator(s);
     double cap = compiled.cap(source.channel());
     // Unlike in a ratio estimator, nothing is imputed for a shed event here, so its reach is more

@@ -37,7 +37,8 @@ final class GroupMinMaxBounds {
     source = output.sourceOf().get(measure.numerator());
     labelPlaces =
         extreme.labelFields().stream().mapToInt(output.query().groupBy()::indexOf).toArray();
-    allScanned = !sums.skipsAny() && sums.missing().orElse(1) == 0 && sums.worstCase(0) == 0;
+    CompiledJob.Source values = output.sources().get(source);
+    allScanned = !sums.input(values).skipsAny() && sums.worstCase(values) == 0;
   }
 
   /** The bound for a row, which is a group or a part of one. */

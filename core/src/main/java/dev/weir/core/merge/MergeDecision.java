@@ -14,7 +14,8 @@ import java.util.Optional;
  *
  * @param method the {@link #METHOD} that made the result. Unless {@link #isOfKnownMethod}, only the
  *     window, the shard, the input's id and each partition's extent and loss can be read.
- * @param inputId Kafka's id for the topic that the extents are in; empty if that is not known
+ * @param inputId the {@code InputIds} of the topics that the extents are in; empty if that is not
+ *     known
  * @param used for each partition, where the window lies in it
  * @param partials the ids of those that were added, in the order of adding
  * @param room how many strata the merger had room for
@@ -83,6 +84,10 @@ public record MergeDecision(
       this(partition, lossy, extent, isSafe, 0, 0);
     }
 
+    public Used numbered(int other) {
+      return new Used(other, lossy, extent, isSafe, stragglers, mayReach);
+    }
+
     Used reachingAtMost(long logEnd) {
       return new Used(partition, lossy, extent, isSafe, stragglers, logEnd);
     }
@@ -145,6 +150,11 @@ public record MergeDecision(
   MergeDecision withLate(List<Boolean> marks) {
     return new MergeDecision(
         windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, marks, edges);
+  }
+
+  public MergeDecision withUsed(List<Used> some) {
+    return new MergeDecision(
+        windowMs, shard, method, inputId, some, partials, room, priorEvidence, past, late, edges);
   }
 
   public MergeDecision withInputId(String topicId) {

@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -101,11 +103,11 @@ public final class Merger {
 
   private PublicationLedger ledger;
   private SumsSpool spool = SumsSpool.NONE;
-  private boolean isByArrival;
+  private IntPredicate isByArrival = partition -> false;
   private int partitions;
   private long replacedMs = -1;
   private long transactionsCheckedToMs = Long.MAX_VALUE;
-  private InputGaps gaps = InputGaps.NONE;
+  private List<InputGaps> gaps = List.of(InputGaps.NONE);
   private long bytesHeld;
   private long nextOffset;
   private long progressMs;
@@ -143,9 +145,9 @@ public final class Merger {
     spool = sumsSpool;
   }
 
-  /** Tells it, before any partial, whether its windows lie between recorded cuts. */
-  public void windowsAreByArrival(boolean byArrival) {
-    isByArrival = byArrival;
+  /** Tells it, before any partial, in which partitions windows lie between recorded cuts. */
+  public void windowsAreByArrivalIn(IntPredicate partitions) {
+    isByArrival = partitions;
   }
 
   /** Tells it how many partitions the input has now. */
@@ -192,16 +194,34 @@ public final class Merger {
     }
   }
 
-  /** Tells it where the log has lost its tail, or may have. */
-  public void inputHas(InputGaps found) {
+  /** Tells it where each source's log has lost its tail, or may have. */
+  public void sourcesHave(List<InputGaps> found) {
     if (!found.equals(gaps)) {
       gaps = found;
       pending.values().forEach(window -> window.draft = null);
     }
   }
 
+  /** Whether every source has, so that nothing is left to count. */
   private boolean hasLostInput(long windowMs) {
-    return windowMs <= replacedMs || gaps.isLost(windowMs, schedule.endMs(windowMs));
+    return gaps.stream().allMatch(its -> isLost(its, windowMs));
+  }
+
+  private boolean isLost(InputGaps ofSource, long windowMs) {
+    return windowMs <= replacedMs || ofSource.isLost(windowMs, schedule.endMs(windowMs));
+  }
+
+  private InputGaps gapsOf(int partition) {
+    int source = gaps.size() == 1 ? 0 : compiled.job().sourceOf(partition);
+    return source == Sources.NONE ? InputGaps.NONE : gaps.get(source);
+  }
+
+  private MergeDecision.Used allowingForGaps(MergeDecision.Used used, long windowMs) {
+    InputGaps its = gapsOf(used.partition());
+    if (isLost(its, windowMs)) {
+      return used.asLossy();
+    }
+    return its.isInDoubt(windowMs, schedule.endMs(windowMs)) ? used.inDoubt() : used;
   }
 
   /** Takes the partial at an offset of the shard's partition of the partials topic. */
@@ -339,7 +359,7 @@ public final class Merger {
    * is published, and never get far beyond it, so one that has is of the other kind.
    */
   private boolean cannotBeFilled(long windowMs) {
-    return hasLostInput(windowMs)
+    return gaps.stream().anyMatch(its -> isLost(its, windowMs))
         || pending(windowMs).isLeftToRecount()
         || awaited.isTooLarge(windowMs)
         || awaited.hasAnyReaderPassed(schedule.backlogHeldAtMs(windowMs));
@@ -460,11 +480,7 @@ public final class Merger {
     window.earlier = lastPublishedBefore(windowMs);
     boolean isBeforeFinal = ledger.has(windowMs - schedule.windowLengthMs());
     List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
-    if (hasLostInput(windowMs)) {
-      used.replaceAll(MergeDecision.Used::asLossy);
-    } else if (gaps.isInDoubt(windowMs, schedule.endMs(windowMs))) {
-      used.replaceAll(MergeDecision.Used::inDoubt);
-    }
+    used.replaceAll(each -> allowingForGaps(each, windowMs));
     return used;
   }
 
@@ -538,6 +554,12 @@ public final class Merger {
 
   /** Each partition's extent in the window before. */
   private IntFunction<PartitionWindowOffsets> before(long windowMs) {
+    IntFunction<PartitionWindowOffsets> ofAny = extentsBefore(windowMs);
+    Sources sources = compiled.job().sources();
+    return p -> sources.isNewAt(p, windowMs) ? PartitionWindowOffsets.UNKNOWN : ofAny.apply(p);
+  }
+
+  private IntFunction<PartitionWindowOffsets> extentsBefore(long windowMs) {
     PendingWindow unpublished = pending.get(windowMs - schedule.windowLengthMs());
     if (unpublished != null) {
       return p -> unpublished.used(p, PartitionWindowOffsets.UNKNOWN).trustedExtent();
@@ -611,7 +633,9 @@ public final class Merger {
             .mapToObj(p -> pending(windowMs).used(p, before.apply(p)))
             .map(
                 used ->
-                    hasLostInput(windowMs) ? PartitionWindowOffsets.UNKNOWN : used.trustedExtent())
+                    isLost(gapsOf(used.partition()), windowMs)
+                        ? PartitionWindowOffsets.UNKNOWN
+                        : used.trustedExtent())
             .toList();
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)

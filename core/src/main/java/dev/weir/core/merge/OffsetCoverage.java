@@ -1,9 +1,11 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SampledRange;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -26,10 +28,14 @@ final class OffsetCoverage {
   private final long allGaps;
   private final long allUnread;
   private final double mostSkippedShare;
-  private boolean gapsAreAll = true;
 
-  /** The offsets after ends that are not confirmed, any of which may be in the window. */
-  private long beyondEnds;
+  /** The partitions in which even the number of missing offsets is unknown. */
+  private final BitSet uncounted = new BitSet();
+
+  /**
+   * By partition, the offsets after ends that are not confirmed, any of which may be in the window.
+   */
+  private final long[] beyondEnds;
 
   /**
    * Counts each partition's offsets.
@@ -45,6 +51,7 @@ final class OffsetCoverage {
     skipped = new long[partitions];
     gaps = new long[partitions];
     unread = new long[partitions];
+    beyondEnds = new long[partitions];
     long[] first = addUp(partials);
     for (MergeDecision.Used each : used) {
       int p = each.partition();
@@ -55,8 +62,8 @@ final class OffsetCoverage {
       gaps[p] =
           each.lossy() || from > extent.to() ? 0 : Math.max(0, extent.to() - from - covered[p]);
       unread[p] = learns && each.isSafe() ? gaps[p] : 0;
-      beyondEnds += Math.max(0, each.mayReach() - extent.to());
-      gapsAreAll &= (extent.isBounded() || each.mayReach() > 0) && !each.lossy();
+      beyondEnds[p] = Math.max(0, each.mayReach() - extent.to());
+      uncounted.set(p, each.lossy() || !(extent.isBounded() || each.mayReach() > 0));
     }
     allCovered = Arrays.stream(covered).sum();
     allRead = allCovered - Arrays.stream(skipped).sum();
@@ -140,7 +147,16 @@ final class OffsetCoverage {
 
   /** Empty if even their number is unknown. */
   OptionalLong missing() {
-    return gapsAreAll ? OptionalLong.of(allGaps + beyondEnds) : OptionalLong.empty();
+    return uncounted.isEmpty()
+        ? OptionalLong.of(allGaps + Arrays.stream(beyondEnds).sum())
+        : OptionalLong.empty();
+  }
+
+  /** What it knows of a partition. The events that partials counted are not in that. */
+  InputCounts countsOf(int p) {
+    OptionalLong missing =
+        uncounted.get(p) ? OptionalLong.empty() : OptionalLong.of(gaps[p] + beyondEnds[p]);
+    return new InputCounts(gaps[p], 0, SkippedEvents.NONE, missing, unread[p], covered[p], 0);
   }
 
   /** The offsets that each partition is known to have. */

@@ -23,7 +23,7 @@ public record PastStratumRates(List<Rate> strata) {
    * One stratum's rates.
    *
    * @param home its partition, or {@link KeyPartitioningDetector#NONE} if the rates are for offsets
-   *     of all partitions
+   *     of all its source's partitions
    * @param perOffset by term
    */
   public record Rate(Stratum stratum, int home, List<Float> perOffset) {
@@ -48,8 +48,9 @@ public record PastStratumRates(List<Rate> strata) {
     int terms = compiled.terms().size();
     for (StratumSums stratum : sums.strata()) {
       int home = sums.homes().of(stratum);
-      if (sums.pastRate(stratum) == null && !isMostlyUnread(coverage, home)) {
-        double offsets = (double) (home < 0 ? coverage.covered() : coverage.covered(home));
+      if (sums.pastRate(stratum) == null && !isMostlyUnread(sums, stratum.stratum(), home)) {
+        double offsets =
+            (double) (home < 0 ? sums.input(stratum.stratum()).covered() : coverage.covered(home));
         Float[] perOffset = new Float[terms];
         for (int term = 0; term < terms; term++) {
           perOffset[term] = (float) (stratum.estimatedWorth(term) / Math.max(1, offsets));
@@ -60,18 +61,25 @@ public record PastStratumRates(List<Rate> strata) {
     return new PastStratumRates(rates);
   }
 
-  private static boolean isMostlyUnread(OffsetCoverage coverage, int home) {
+  private static boolean isMostlyUnread(WindowSums sums, Stratum stratum, int home) {
+    InputCounts input = sums.input(stratum);
     return home == KeyPartitioningDetector.NONE
-        ? coverage.unread() > coverage.covered()
-        : home < coverage.partitions() && coverage.unread(home) > coverage.covered(home);
+        ? input.unread() > input.covered()
+        : isMostlyUnread(sums.coverage(), home);
+  }
+
+  private static boolean isMostlyUnread(OffsetCoverage coverage, int home) {
+    return home < coverage.partitions() && coverage.unread(home) > coverage.covered(home);
   }
 
   /** Only the rates that a window needs. */
-  PastStratumRates neededBy(OffsetCoverage coverage) {
+  PastStratumRates neededBy(WindowSums sums) {
+    OffsetCoverage coverage = sums.coverage();
     if (IntStream.range(0, coverage.partitions()).noneMatch(p -> isMostlyUnread(coverage, p))) {
       return NONE;
     }
-    List<Rate> needed = strata.stream().filter(r -> isMostlyUnread(coverage, r.home())).toList();
+    List<Rate> needed =
+        strata.stream().filter(r -> isMostlyUnread(sums, r.stratum(), r.home())).toList();
     long bytes =
         needed.stream().mapToLong(r -> r.stratum().name().length + 4L * r.perOffset().size()).sum();
     return bytes > MOST_BYTES ? NONE : new PastStratumRates(needed);

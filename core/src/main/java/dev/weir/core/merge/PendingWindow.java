@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** What a merger holds of a window that is not yet published. */
@@ -19,8 +20,11 @@ final class PendingWindow {
   /** A window needs this many covered offsets for each missing one, or no plan is made from it. */
   private static final int COVERED_PER_MISSING = 10;
 
-  /** Whether what leaders say are recorded cuts, which overrule readers as no search can. */
-  private final boolean edgesAreCuts;
+  /**
+   * By partition, whether what leaders say are recorded cuts, which overrule readers as no search
+   * can.
+   */
+  private final IntPredicate edgesAreCuts;
 
   private final List<Partial> partials = new ArrayList<>();
   private final Map<Long, Long> offsetsById = new HashMap<>();
@@ -67,7 +71,7 @@ final class PendingWindow {
   /** The extents of the last window before it that is published, though that may be long before. */
   List<PartitionWindowOffsets> earlier = List.of();
 
-  PendingWindow(boolean edgesAreCuts) {
+  PendingWindow(IntPredicate edgesAreCuts) {
     this.edgesAreCuts = edgesAreCuts;
   }
 
@@ -173,12 +177,15 @@ final class PendingWindow {
 
   /** Its reader withdraws such a partial, but may be too late, or gone. */
   private boolean reachesPastCut(Partial partial) {
-    return edgesAreCuts && partial.spans().stream().anyMatch(this::reachesPastCut);
+    return !edges.isEmpty() && partial.spans().stream().anyMatch(this::reachesPastCut);
   }
 
   private boolean reachesPastCut(OffsetSpan span) {
     LeaderWindowOffsets told = edges.getOrDefault(span.partition(), LeaderWindowOffsets.WITHDRAWN);
-    return told.to() >= 0 && span.length() > 0 && span.to() > told.to();
+    return told.to() >= 0
+        && span.length() > 0
+        && span.to() > told.to()
+        && edgesAreCuts.test(span.partition());
   }
 
   boolean isFinished(int partitions) {

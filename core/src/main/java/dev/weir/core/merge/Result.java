@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.sample.InvalidEvents;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Set;
  * @param eventsMissing empty if even their number is unknown
  * @param eventsUnread those of the missing events that are safe in the log, which estimates include
  * @param edges how its window was cut. The answers are about the offsets between the cuts.
+ * @param bySource empty unless the job has several sources
  */
 public record Result(
     long windowMs,
@@ -30,7 +32,8 @@ public record Result(
     InvalidEvents invalid,
     List<Answer> answers,
     WindowEdges edges,
-    Stragglers stragglers) {
+    Stragglers stragglers,
+    List<InputCounts> bySource) {
 
   /** One whose window has sound edges. */
   public Result(
@@ -54,7 +57,8 @@ public record Result(
         new InvalidEvents(eventsInvalid),
         answers,
         WindowEdges.SOUND,
-        Stragglers.NONE);
+        Stragglers.NONE,
+        List.of());
   }
 
   public Result withEdges(WindowEdges cut) {
@@ -77,7 +81,46 @@ public record Result(
         counts,
         answers,
         edges,
-        stragglers);
+        stragglers,
+        bySource);
+  }
+
+  public Result withSources(List<InputCounts> counts) {
+    return new Result(
+        windowMs,
+        shard,
+        events,
+        eventsDecoded,
+        eventsUnopened,
+        eventsMissing,
+        eventsUnread,
+        invalid,
+        answers,
+        edges,
+        stragglers,
+        counts);
+  }
+
+  /** The same with the counts of only the sources that a query reads. */
+  public Result seenBy(Job job, Query query) {
+    if (bySource.isEmpty()) {
+      return this;
+    }
+    long read = job.sourcesOf(query);
+    InputCounts own = InputCounts.total(bySource, read);
+    return new Result(
+        windowMs,
+        shard,
+        own.events(),
+        own.decoded(),
+        own.skipped().events(),
+        own.missing(),
+        own.unread(),
+        invalid,
+        answers,
+        edges.seenBy(read),
+        stragglers,
+        bySource);
   }
 
   /** Those of this shard's events that were seen to be invalid for any query. */
@@ -105,7 +148,8 @@ public record Result(
         invalid,
         others,
         cut,
-        found);
+        found,
+        bySource);
   }
 
   /** Whether a composer must allow for parts without a row, whole by whole. */

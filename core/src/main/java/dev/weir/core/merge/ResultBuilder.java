@@ -60,14 +60,14 @@ public final class ResultBuilder {
     this.sums = sums;
     this.ofWindow = ofWindow;
     query = output.query();
-    skippedEvents = sums.unopened();
+    skippedEvents = sums.input(output.fedBy()).skipped();
     alone = ConfidenceConstants.stated(query.confidence());
 
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
     ofRowOffTarget.addAll(ofWindow);
 
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
-    worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
+    worstCases = output.sources().stream().mapToDouble(sums::worstCase).toArray();
     rowBounds = new RowBounds(compiled, output, sums, worstCases);
     evicted = sums.evicted(output);
     unlistedWorstCases = worstCases.clone();
@@ -88,11 +88,13 @@ public final class ResultBuilder {
       int shard,
       WindowSums sums,
       PriorWindowEvidence priorEvidence) {
-    boolean sampled = sums.counts().decoded() < sums.counts().events();
+
     List<Result.Answer> answers = new ArrayList<>();
     for (CompiledJob.Output output : compiled.outputs()) {
       Set<Reason> reasons = EnumSet.noneOf(Reason.class);
-      if (sums.missing().orElse(1) > 0) {
+      InputCounts input = sums.input(output.fedBy());
+      boolean sampled = input.decoded() < input.events() - sums.gaps(output.fedBy());
+      if (input.missesAny()) {
         reasons.add(Reason.MISSING_INPUT);
       }
       if (sums.counts().invalid().of(output.query()).seen() > 0
@@ -115,7 +117,8 @@ public final class ResultBuilder {
             sums.coverage().unread(),
             0,
             answers)
-        .withInvalid(sums.invalidHere());
+        .withInvalid(sums.invalidHere())
+        .withSources(sums.inputBySource());
   }
 
   private Result.Answer answer(PriorWindowEvidence priorEvidence, int number) {
@@ -124,7 +127,7 @@ public final class ResultBuilder {
       unread = new UnreadInputEstimator(compiled, output, sums);
     }
     Optional<SkippedRangeBounds> skipped = Optional.empty();
-    if (sums.skipsAny()) {
+    if (skippedEvents.events() > 0) {
       skipped =
           Optional.of(
               new SkippedRangeBounds(
@@ -195,7 +198,7 @@ public final class ResultBuilder {
    * and nor has a query of ratios alone.
    */
   private boolean mustFlagUnlisted() {
-    if (!output.breakdown() || sums.skipsAny()) {
+    if (!output.breakdown() || skippedEvents.events() > 0) {
       return unseen(0) > 0;
     }
     List<Measure> stated = compiled.job().query(query.name()).measures();
@@ -235,7 +238,8 @@ public final class ResultBuilder {
 
   /** The most that all unlisted groups can have together, in the worst case. */
   private double unseen(int source) {
-    return skippedEvents.events() * caps[source] + unlistedWorstCases[source];
+    return sums.input(output.sources().get(source)).skipped().events() * caps[source]
+        + unlistedWorstCases[source];
   }
 
   private void addRow(GroupSums group, Sampled covered, BitSet tooSmall) {

@@ -97,7 +97,9 @@ final class SkippedRangeBounds {
     abortedRun = history.emptyShare() > 0 || sums.emptyShare() > 0 ? worstReach : 0;
     evidence = groups.size() * (1.0 + history.windowsSkipped());
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
-    mostSkipped = Arrays.stream(caps).map(cap -> sums.unopened().events() * cap).toArray();
+    mostSkipped = new double[caps.length];
+    Arrays.setAll(
+        mostSkipped, s -> sums.input(output.sources().get(s)).skipped().events() * caps[s]);
     runLengths = sums.runLengths(output);
     reaches = new PhantomReachEstimator[learned ? caps.length : 0];
     Arrays.setAll(
@@ -125,9 +127,14 @@ final class SkippedRangeBounds {
     }
   }
 
+  /** False if only sources that were read in full feed a sum. */
+  boolean isExtrapolated(int source) {
+    return mostSkipped[source] > 0;
+  }
+
   /** What a total must allow for the groups that were skipped altogether. */
   double unlisted(int source, ConfidenceConstants confidence) {
-    return confidence.arm(0, unlistedReaches[source]);
+    return isExtrapolated(source) ? confidence.arm(0, unlistedReaches[source]) : 0;
   }
 
   /** What one phantom block is worth to a group. */
@@ -149,6 +156,9 @@ final class SkippedRangeBounds {
 
   /** The error of the extrapolation, together with that of decoding only some events. */
   ErrorMargins arms(GroupSums group, int source, ConfidenceConstants confidence) {
+    if (!isExtrapolated(source)) {
+      return ofDecoding(group, source, confidence);
+    }
     SkippedSumEstimate skipped = group.extrapolation(source);
     ErrorMargins ofBlocks = skipped.arms(confidence, reach(group, source));
     double below =
@@ -196,6 +206,9 @@ final class SkippedRangeBounds {
 
   /** The bound that a source's {@link #arms} give. */
   Bound bound(GroupSums group, int source, ErrorMargins arms, ConfidenceConstants confidence) {
+    if (!isExtrapolated(source)) {
+      return group.estimator(source).bound(confidence);
+    }
     Bound bound = possible(arms, group, source);
     if (!learned) {
       return bound;
@@ -244,14 +257,17 @@ final class SkippedRangeBounds {
       ConfidenceConstants confidence) {
     Bound numerator = possible(ofTop, group, top);
     Bound denominator = possible(ofBottom, group, bottom);
-    if (!learned || denominator.low() == 0) {
+    if (!learned || denominator.low() == 0 || !(isExtrapolated(top) || isExtrapolated(bottom))) {
       return Optional.empty();
     }
     double margin =
         Math.sqrt(
             group.extrapolation(top).margin(confidence)
                 * group.extrapolation(bottom).margin(confidence));
-    double covariance = margin * confidence.z() * confidence.z() * group.covariance(measure);
+    double covariance =
+        isExtrapolated(top) && isExtrapolated(bottom)
+            ? margin * confidence.z() * confidence.z() * group.covariance(measure)
+            : 0;
     ErrorMargins arms =
         averages[measure]
             ? average(group, measure, top, bottom, confidence)

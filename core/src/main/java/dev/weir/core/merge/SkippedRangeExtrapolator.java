@@ -9,6 +9,7 @@ import dev.weir.core.estimate.SkippedBlockEstimateCodec;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.Sources;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,7 +40,10 @@ final class SkippedRangeExtrapolator {
   private final SampledBlockLayout samples;
   private final BitSet thinReaders = new BitSet();
   private final double windowExposure;
-  private final double skippedShare;
+
+  // By source, of the input that can add to it.
+  private final double[] skippedShares;
+  private final long[] offsetsRead;
 
   private final int[] termOf;
 
@@ -86,7 +90,21 @@ final class SkippedRangeExtrapolator {
           n, samples.partitionOf(n) == SampledBlockLayout.NONE && samples.get(n).isThin());
     }
     windowExposure = samples.exposure();
-    skippedShare = sums.unopened().events() / (double) sums.counts().events();
+    skippedShares = new double[output.sources().size()];
+    offsetsRead = new long[skippedShares.length];
+    for (int source = 0; source < skippedShares.length; source++) {
+      // The sources that were read in full must not dilute those that were not.
+      long fedBy = output.sources().get(source).fedBy();
+      long skipping =
+          compiled
+              .job()
+              .sources()
+              .where(s -> Sources.has(fedBy, s) && sums.input(1L << s).skipsAny());
+      InputCounts input = sums.input(skipping);
+      skippedShares[source] =
+          input.skipped().events() / (double) Math.max(1, input.events() - sums.gaps(skipping));
+      offsetsRead[source] = Math.max(1, input.read());
+    }
     termOf = output.sources().stream().mapToInt(CompiledJob.Source::term).toArray();
     List<Measure> measures = output.query().measures();
     tops = measures.stream().mapToInt(m -> output.sourceOf().get(m.numerator())).toArray();
@@ -159,7 +177,7 @@ final class SkippedRangeExtrapolator {
         int partition = samples.partitionOf(p);
         boolean spread = partition == SampledBlockLayout.NONE;
         double worth = spread ? worthSpread[source] : worthAtHome[source][p];
-        double read = (double) (spread ? sums.coverage().read() : sums.coverage().read(partition));
+        double read = (double) (spread ? offsetsRead[source] : sums.coverage().read(partition));
         samples
             .get(p)
             .extrapolate(slots[source], worth / read, read, group.estimator(source).largest(), sum);
@@ -170,7 +188,7 @@ final class SkippedRangeExtrapolator {
       double value = group.estimator(source).scannedEstimate();
       sum.describeEvents(value, group.events(source), typicalEvent[source]);
       statistics[source].addSkipped(sum);
-      sum.addTo(few[source], group.events(source), skippedShare);
+      sum.addTo(few[source], group.events(source), skippedShares[source]);
       extrapolations[source] = sum;
     }
     double[] covariances = new double[tops.length];
@@ -259,6 +277,7 @@ final class SkippedRangeExtrapolator {
   }
 
   private void allowForTheUnseen(GroupSums group, int source, double run) {
+    double skippedShare = skippedShares[source];
     SkippedSumEstimate sum = group.extrapolation(source);
     double events = 0;
     double strays = partitioning.strays(group, source);

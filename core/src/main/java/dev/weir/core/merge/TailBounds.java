@@ -6,6 +6,7 @@ import dev.weir.core.estimate.ErrorMargins;
 import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,9 +75,10 @@ final class TailBounds {
     this.source = source;
     tail = sums.tail(output).orElseThrow();
     learned = compiled.job().bounds() == Job.Bounds.LEARNED;
-    mostSkipped = sums.unopened().events() * compiled.cap(output.sources().get(source).channel());
+    CompiledJob.Source sum = output.sources().get(source);
+    mostSkipped = sums.input(sum).skipped().events() * compiled.cap(sum.channel());
     WindowStrata strata = sums.table();
-    if (ofHead.isPresent()) {
+    if (ofHead.isPresent() && ofHead.get().isExtrapolated(source)) {
       events = tail.total(source, (stratum, term) -> strata.plain.events(stratum));
       skipped = tail.total(source, strata.blocks::amount);
       // A group's strata may share their blocks, so their errors are taken to go together.
@@ -84,22 +86,24 @@ final class TailBounds {
           tail.total(source, (stratum, term) -> Math.sqrt(strata.blocks.variance(stratum, term)));
       borrow(sums.groups(output), ofHead.get());
     }
-    if (sums.coverage().unread() > 0) {
+    if (sums.input(sum).unread() > 0) {
       unread =
           tail.total(
               source,
               (stratum, term) ->
                   strata.estimatedWorth(stratum, term)
-                      * unreadPerCovered(sums, strata.plain.home(stratum)));
+                      * unreadPerCovered(compiled.job(), sums, strata.plain.home(stratum)));
     }
   }
 
   /** As in {@link UnreadInputEstimator}, but from this window alone. */
-  private static double unreadPerCovered(WindowSums sums, int home) {
+  private static double unreadPerCovered(Job job, WindowSums sums, int home) {
+    InputCounts input =
+        sums.input(job.sources().areSeveral() ? 1L << job.sourceOf(home) : Sources.ALL);
     OffsetCoverage coverage = sums.coverage();
     return sums.homes().areKeysHashed()
         ? (double) coverage.unread(home) / (double) Math.max(1, coverage.covered(home))
-        : (double) coverage.unread() / (double) Math.max(1, coverage.covered());
+        : (double) input.unread() / (double) Math.max(1, input.covered());
   }
 
   private void borrow(List<GroupSums> head, SkippedRangeBounds bounds) {

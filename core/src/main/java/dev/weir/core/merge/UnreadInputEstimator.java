@@ -24,7 +24,7 @@ final class UnreadInputEstimator {
     expected = new double[output.sources().size()][sums.groups(output).size()];
     for (int source = 0; source < expected.length; source++) {
       CompiledJob.Source of = output.sources().get(source);
-      double most = (double) coverage.unread() * compiled.cap(of.channel());
+      double most = (double) sums.input(of).unread() * compiled.cap(of.channel());
       for (GroupSums group : sums.groups(output)) {
         expected[source][group.number()] = Math.min(most, expectedOf(group, source, of.term()));
       }
@@ -43,13 +43,14 @@ final class UnreadInputEstimator {
     PastStratumRates.Rate past = sums.pastRate(stratum);
     int home = past != null ? past.home() : sums.homes().of(stratum);
     boolean isSpread = home == KeyPartitioningDetector.NONE;
-    double unread = (double) (isSpread ? coverage.unread() : coverage.unread(home));
-    double covered = (double) (isSpread ? coverage.covered() : coverage.covered(home));
+    InputCounts input = sums.input(stratum.stratum());
+    double unread = (double) (isSpread ? input.unread() : coverage.unread(home));
+    double covered = (double) (isSpread ? input.covered() : coverage.covered(home));
     double worth = stratum.estimatedWorth(term);
     double strayShare =
         isSpread || worth == 0 ? 0 : sums.homes().strays(stratum) / stratum.estimatedEvents();
     double ofStrays =
-        strayShare * worth * (double) coverage.unread() / (double) Math.max(1, coverage.covered());
+        strayShare * worth * (double) input.unread() / (double) Math.max(1, input.covered());
     double atHome = covered == 0 ? 0 : (1 - strayShare) * worth;
     // Past rates are blended in until the evidence covers as many offsets as are unread.
     return past == null

@@ -5,11 +5,14 @@ import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
+import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.EventCounts;
 import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One shard's view of one window: its partials added up, in an order that replay repeats. Every
@@ -44,6 +48,8 @@ public final class WindowSums {
   private OffsetCoverage coverage;
   private KeyPartitioningDetector partitioning;
   private PastStratumRates past;
+  private List<InputCounts> bySource;
+  private InputCounts ofAllSources;
 
   // Made when first needed.
   private SampledBlockLayout samples;
@@ -121,9 +127,10 @@ public final class WindowSums {
    */
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
     coverage = new OffsetCoverage(partials, used, compiled.job().bounds() == Job.Bounds.LEARNED);
+    countBySource();
     strata.studyLargest();
     partitioning = new KeyPartitioningDetector(strata.head(), coverage);
-    past = known.neededBy(coverage);
+    past = known.neededBy(this);
     for (PastStratumRates.Rate rate : past.strata()) {
       StratumSums sums = strata.expect(rate.stratum());
       if (sums != null) {
@@ -168,7 +175,7 @@ public final class WindowSums {
 
   BreakdownEstimator breakdown(CompiledJob.Output output) {
     return breakdowns.computeIfAbsent(
-        output, o -> new BreakdownEstimator(compiled, o, groups(o), unopened()));
+        output, o -> new BreakdownEstimator(compiled, o, groups(o), sum -> input(sum).skipped()));
   }
 
   private List<GroupSums> group(CompiledJob.Output output) {
@@ -206,6 +213,53 @@ public final class WindowSums {
       }
     }
     return false;
+  }
+
+  private void countBySource() {
+    Job job = compiled.job();
+    bySource = new ArrayList<>(Collections.nCopies(job.sources().count(), InputCounts.NONE));
+    ofAllSources = InputCounts.NONE;
+    for (Partial partial : partials) {
+      int partition = partial.spans().isEmpty() ? 0 : partial.spans().get(0).partition();
+      count(job.sourceOf(partition), InputCounts.of(partial.counts()));
+    }
+    for (int partition = 0; partition < coverage.partitions(); partition++) {
+      count(job.sourceOf(partition), coverage.countsOf(partition));
+    }
+  }
+
+  private void count(int source, InputCounts more) {
+    ofAllSources = ofAllSources.plus(more);
+    if (source != Sources.NONE) {
+      bySource.set(source, bySource.get(source).plus(more));
+    }
+  }
+
+  /** Of a set of the job's sources. */
+  InputCounts input(long sources) {
+    return sources == Sources.ALL ? ofAllSources : InputCounts.total(bySource, sources);
+  }
+
+  /** Of the sources that can add to a sum. It takes no allowance for any other. */
+  InputCounts input(CompiledJob.Source sum) {
+    return input(sum.fedBy());
+  }
+
+  InputCounts input(Stratum stratum) {
+    return input(compiled.job().sources().of(stratum));
+  }
+
+  /** The offsets of a set of sources that are known to be in the window, and are not covered. */
+  long gaps(long sources) {
+    return IntStream.range(0, coverage.partitions())
+        .filter(p -> Sources.has(sources, compiled.job().sourceOf(p)))
+        .mapToLong(p -> coverage.countsOf(p).events())
+        .sum();
+  }
+
+  /** Empty for a job with one source. */
+  List<InputCounts> inputBySource() {
+    return bySource.size() > 1 ? List.copyOf(bySource) : List.of();
   }
 
   /** Whether some offsets were skipped, and answers are extrapolated to them. */
@@ -290,16 +344,15 @@ public final class WindowSums {
     return coverage.missing();
   }
 
-  /**
-   * The most that the missing, unreadable and overflowed events can add to a channel of any group.
-   */
-  double worstCase(int channel) {
+  /** The most that the missing, unreadable and overflowed events can add to a sum of any group. */
+  double worstCase(CompiledJob.Source sum) {
+    int channel = sum.channel();
+    InputCounts input = input(sum);
     double missing =
-        missing().isPresent()
-            ? missing().getAsLong() * compiled.cap(channel)
+        input.missing().isPresent()
+            ? input.missing().getAsLong() * compiled.cap(channel)
             : Double.POSITIVE_INFINITY;
-    double unreadable =
-        counts.invalid().unreadable() * compiled.cap(channel) / unopened().leastKeep();
+    double unreadable = input.unreadable() * compiled.cap(channel) / input.skipped().leastKeep();
     double overflowed = strata.overflow().estimator(channel).most() / unopened().leastKeep();
     // It is what other groups really had, and tokens that do not cover those will read it.
     return missing + unreadable + PowerOfTen.aboveUnlessZero(overflowed);

@@ -52,7 +52,7 @@ public final class CursorGroup {
   private final List<PartitionCursor> cursors = new ArrayList<>();
   private final Set<PartitionCursor> members = new HashSet<>();
   private final List<Runnable> awaitingDrain = new ArrayList<>();
-  private final OpenPartials partials;
+  private final PartialsBySource partials;
   private final long periodMs;
 
   private List<PartitionCursor> ready = List.of();
@@ -79,7 +79,7 @@ public final class CursorGroup {
     this.scanners = scanners;
     this.shedder = shedder;
     this.maySkip = maySkip;
-    partials = new OpenPartials(scanners, cursors, ids, this::headStart, sink);
+    partials = new PartialsBySource(scanners, ids, this::headStart, sink);
     periodMs = Math.max(SHORTEST_PERIOD_MS, schedule.windowLengthMs() / MOST_PER_WINDOW);
   }
 
@@ -89,7 +89,7 @@ public final class CursorGroup {
   }
 
   void add(PartitionCursor cursor) {
-    cursor.reportTo(partials);
+    partials.add(cursor);
     cursors.add(cursor);
     members.add(cursor);
   }
@@ -105,6 +105,7 @@ public final class CursorGroup {
     }
     going.forEach(members::remove);
     cursors.retainAll(members);
+    partials.retainAll(members);
     return going;
   }
 
@@ -162,6 +163,12 @@ public final class CursorGroup {
 
   public boolean decodesAll() {
     return shedder.decodesAll();
+  }
+
+  boolean decodesAllOf(PartitionCursor cursor) {
+    return decodesAll()
+        || cursor.timeShare.isLight
+        || !scanners.gainsByShedding(cursor.timeShare.source);
   }
 
   boolean hasSkippedSince(long timeMs) {
@@ -255,14 +262,16 @@ public final class CursorGroup {
       cursor.leaveToRecount();
       return false;
     } else if (cursor.circularSample() != null) {
-      return cursor.takeSampled(batch, decodesAll(), nowMs);
+      return cursor.takeSampled(batch, decodesAllOf(cursor), nowMs);
     } else if (waitsAtClose(cursor, batch, nowMs)) {
       cursor.closeBefore(batch, nowMs);
       return false;
     }
     boolean taken =
         cursor.take(
-            BatchSlice.of(batch, cursor.position(), batch.nextOffset()), decodesAll(), nowMs);
+            BatchSlice.of(batch, cursor.position(), batch.nextOffset()),
+            decodesAllOf(cursor),
+            nowMs);
     if (partials.mustBeSent()) {
       partials.sendAll();
     }

@@ -146,6 +146,17 @@ final class LoadShedder {
    */
   void share(
       List<PartitionCursor> ready, boolean keysAreHashed, double longestRoundMs, long nowMs) {
+    double speed = throughput.eventsPerMs(true);
+    double left = LightSources.serve(ready, c -> (1 + c.leftOfWindow()) / leftMs(c, nowMs) / speed);
+    List<PartitionCursor> heavy = ready.stream().filter(c -> !c.timeShare.isLight).toList();
+    if (!heavy.isEmpty()) {
+      shareAlike(heavy, keysAreHashed, longestRoundMs, nowMs);
+      heavy.forEach(cursor -> cursor.timeShare.share *= left);
+    }
+  }
+
+  private void shareAlike(
+      List<PartitionCursor> ready, boolean keysAreHashed, double longestRoundMs, long nowMs) {
     double[] needs = new double[ready.size()];
     double needed = 0;
     double soonestMs = Double.POSITIVE_INFINITY;
@@ -285,6 +296,9 @@ final class LoadShedder {
    * make good.
    */
   private double skipsBelow(PartitionCursor cursor, long nowMs) {
+    if (cursor.timeShare.isLight) { // It has all the CPU it needs, so only its broker can be slow.
+      return lagMs(cursor, nowMs) > 2.0 * (double) schedule.readerLagMs() ? SURELY_SHORT : 0;
+    }
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
       return WORTH_SKIPPING;
     }

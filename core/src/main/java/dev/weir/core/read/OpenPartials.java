@@ -74,6 +74,7 @@ final class OpenPartials {
   private final List<PartitionCursor> cursors;
   private final LongSupplier ids;
   private final long source;
+  private final int jobSource;
   private final HeadStart headStart;
   private final Sink sink;
   private final TreeMap<Long, Window> windows = new TreeMap<>();
@@ -81,14 +82,16 @@ final class OpenPartials {
   /**
    * Has no window open yet.
    *
-   * @param cursors the cursor group's own list, which it keeps up to date
+   * @param cursors those of one of the job's sources, in a list that its owner keeps up to date
    */
   OpenPartials(
+      int jobSource,
       ScannerPool scanners,
       List<PartitionCursor> cursors,
       LongSupplier ids,
       HeadStart headStart,
       Sink sink) {
+    this.jobSource = jobSource;
     this.headStart = headStart;
     this.scanners = scanners;
     this.cursors = cursors;
@@ -129,7 +132,7 @@ final class OpenPartials {
     long decodedBefore = scanner.eventsDecoded();
     EventBatch part = scanner.readPromptly(cursor.partition(), batch, decodesAll, false);
     count(cursor, part, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
-    if (decodesAll) {
+    if (decodesAll && jobSource == 0 && !cursor.timeShare.isLight) {
       // A reader that samples has no time to warm that code up, and is running it anyway.
       scanners.warmUp.offer(part);
     }
@@ -198,7 +201,7 @@ final class OpenPartials {
   private BatchScanner scanner(long windowMs) {
     Window window = window(windowMs);
     if (window.scanner == null) {
-      window.scanner = scanners.borrow();
+      window.scanner = scanners.borrow(jobSource);
       begin(window.scanner, windowMs);
       if (window.scanner.level() == 0) {
         scanners.throughput.expectRefill();
@@ -305,7 +308,7 @@ final class OpenPartials {
         }
       }
       if (!stays && windows.remove(windowMs).scanner != null) {
-        scanners.giveBack(window.scanner);
+        scanners.giveBack(jobSource, window.scanner);
       }
     }
     Long unsentMs = windows.ceilingKey(limitMs);

@@ -26,6 +26,14 @@ final class PartitionReadTimeShare {
   /** The share of the cursor group's reading time that this cursor is meant to have. */
   double share = 1;
 
+  /**
+   * Which of the job's sources the cursor reads, and whether that is one of the {@link
+   * LightSources}.
+   */
+  int source;
+
+  boolean isLight;
+
   /** Under a broker's fetch quota, its {@link #efficiency} can be no more than this. */
   double mostEfficiency = 1;
 

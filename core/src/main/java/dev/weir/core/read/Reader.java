@@ -432,7 +432,7 @@ public final class Reader {
         scout.moveTo(
             new Checkpoint(cursor.windowMs(), batch.baseOffset(), false, cursor.windowMs()));
       }
-      scout.take(batch, live.decodesAll(), nowMs);
+      scout.take(batch, live.decodesAllOf(cursor), nowMs);
     }
     past.sendAll();
   }

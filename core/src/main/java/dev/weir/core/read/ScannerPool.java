@@ -9,6 +9,8 @@ import dev.weir.core.sample.PpsReservoir;
 import dev.weir.core.sample.SampleAllocation;
 import dev.weir.core.sample.SamplingStage;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Lends scanners to a reader's open windows, and counts what they all read. */
 final class ScannerPool implements SampleAllocation {
@@ -33,7 +35,7 @@ final class ScannerPool implements SampleAllocation {
   final DecodeGate decodableNow;
 
   private final BatchScanner.Setup setup;
-  private final ArrayDeque<BatchScanner> spare = new ArrayDeque<>();
+  private final Map<Integer, ArrayDeque<BatchScanner>> spareBySource = new HashMap<>();
 
   SampleAllocation allocation;
   int room = 1 << 16;
@@ -70,8 +72,13 @@ final class ScannerPool implements SampleAllocation {
     return setup.decoder().gainsByShedding();
   }
 
+  boolean gainsByShedding(int source) {
+    return setup.decoder().gainsByShedding(source);
+  }
+
   /** Lends a scanner, in which the caller must {@link #begin} a partial. */
-  BatchScanner borrow() {
+  BatchScanner borrow(int source) {
+    ArrayDeque<BatchScanner> spare = spareOf(source);
     return spare.isEmpty() ? new BatchScanner(setup) : spare.pop();
   }
 
@@ -99,7 +106,16 @@ final class ScannerPool implements SampleAllocation {
     return keptShare;
   }
 
-  void giveBack(BatchScanner scanner) {
+  private ArrayDeque<BatchScanner> spareOf(int source) {
+    return spareBySource.computeIfAbsent(source, first -> new ArrayDeque<>());
+  }
+
+  int sourceOf(PartitionCursor cursor) {
+    return setup.compiled().job().sourceOf(cursor.partition());
+  }
+
+  void giveBack(int source, BatchScanner scanner) {
+    ArrayDeque<BatchScanner> spare = spareOf(source);
     spare.push(scanner);
     if (spare.size() > MOST_SPARE) {
       spare.removeLast();

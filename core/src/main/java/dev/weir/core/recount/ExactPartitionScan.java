@@ -1,6 +1,7 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.job.Job;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
@@ -73,7 +74,10 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
 
   /** Takes over the tables of a finished scan of the same window, which have grown to fit it. */
   public void follow(ExactPartitionScan earlier) {
-    if (earlier.setup.equals(setup) && earlier.range.fromMs() == range.fromMs()) {
+    Job job = setup.compiled().job();
+    if (earlier.setup.equals(setup)
+        && job.sourceOf(earlier.range.partition()) == job.sourceOf(range.partition())
+        && earlier.range.fromMs() == range.fromMs()) {
       scanner = earlier.scanner;
       sizeLimit = earlier.sizeLimit;
     }

@@ -124,6 +124,11 @@ public final class ExactTotals {
     keyFields = new Event(compiled.job().fields().size());
   }
 
+  /** Says which partition the next batches are of. The query must read its source. */
+  public void beginPartition(int partition) {
+    decoder.beginSource(compiled.job().sourceOf(partition));
+  }
+
   /** Adds a batch of the pane that begins at a time. */
   public void add(long paneStartMs, EventBatch batch) {
     if (batch.events() > 0) {

@@ -1,5 +1,7 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.job.InputIds;
+import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputLoss;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
@@ -12,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +24,19 @@ import java.util.stream.IntStream;
  */
 public final class PublishedOffsetRanges {
 
-  /** The topic that has the input's name now, and whether the job began on it. */
-  public record Input(String id, boolean isOriginal, int partitions) {}
+  /**
+   * The topics that have the input's names now, and whether the job began on them.
+   *
+   * @param id their {@link InputIds}, in which a source that is not wanted has none
+   * @param isWanted by partition
+   */
+  public record Input(
+      String id, boolean isOriginal, int partitions, Sources sources, IntPredicate isWanted) {
+    /** Of a job with one topic. */
+    public Input(String id, boolean isOriginal, int partitions) {
+      this(id, isOriginal, partitions, Sources.ONE, partition -> true);
+    }
+  }
 
   private static final long UNKNOWN = PartitionWindowOffsets.UNKNOWN_START;
 
@@ -64,7 +78,7 @@ public final class PublishedOffsetRanges {
     // Without an id, a decision's offsets may be those of a topic that has since been replaced.
     if (!decision.used().isEmpty() && (input.isOriginal() || !decision.inputId().isEmpty())) {
       Window window = windows.computeIfAbsent(startMs, start -> new Window());
-      window.isReplaced |= !decision.inputId().isEmpty() && !decision.inputId().equals(input.id());
+      window.isReplaced |= InputIds.differ(decision.inputId(), input.id());
       decision.used().forEach(window::add);
       window.isReplaced |= window.partitions() > input.partitions();
     }
@@ -73,7 +87,7 @@ public final class PublishedOffsetRanges {
 
   /** Takes a decision that may be about a window from before the previous one. */
   public void addEarlier(MergeDecision decision) {
-    if (decision.windowMs() < previousMs && decision.inputId().equals(input.id())) {
+    if (decision.windowMs() < previousMs && InputIds.agree(decision.inputId(), input.id())) {
       decision.used().stream()
           .filter(used -> used.extent().closed() && !used.lossy())
           .forEach(used -> olderEnds.merge(used.partition(), used.extent().to(), Math::max));
@@ -104,6 +118,17 @@ public final class PublishedOffsetRanges {
   /** Whether a decision says which offsets a window's result covered. */
   public boolean has(long startMs) {
     return windows.containsKey(startMs);
+  }
+
+  /**
+   * How many partitions a node's recount of a window reads. Those from a later version's source on
+   * did not exist for it, unless its result says so.
+   */
+  public int partitionsToRead(long startMs) {
+    return IntStream.range(windows.get(startMs).partitions(), input.partitions())
+        .filter(input.isWanted().negate())
+        .findFirst()
+        .orElse(input.partitions());
   }
 
   /** A window's offsets in a partition. It begins where the one before it was closed. */
@@ -160,7 +185,7 @@ public final class PublishedOffsetRanges {
       int p = used.partition();
       long end = either(own.firstEnd(p), laterEdges.getOrDefault(p, UNKNOWN));
       included += beyond(end, used.extent().to());
-      if (previous != null) {
+      if (previous != null && !input.sources().isNewAt(p, startMs)) {
         long start = either(previous.firstEnd(p), either(own.firstEdge(p), end));
         before += beyond(start, used.extent().from());
       }
@@ -183,7 +208,7 @@ public final class PublishedOffsetRanges {
   /** The previous window's extent, as far as it can be relied on. */
   private PartitionWindowOffsets before(long startMs, int partition) {
     Window previous = windows.get(previousOf(startMs));
-    if (previous == null || previous.isReplaced) {
+    if (previous == null || previous.isReplaced || input.sources().isNewAt(partition, startMs)) {
       return PartitionWindowOffsets.UNKNOWN;
     }
     if (partition >= previous.partitions()) {
@@ -207,10 +232,14 @@ public final class PublishedOffsetRanges {
               boolean isLost = window.isReplaced;
               Window previous = windows.get(previousOf(startMs));
               for (int partition = 0; partition < window.partitions(); partition++) {
-                long end = previous == null ? UNKNOWN : previous.firstEnd(partition);
+                long end =
+                    previous == null || input.sources().isNewAt(partition, startMs)
+                        ? UNKNOWN
+                        : previous.firstEnd(partition);
                 boolean followsStragglers = beyond(end, window.extent(partition).from()) > 0;
                 isLost |=
-                    window.isLossy(partition)
+                    input.isWanted().test(partition)
+                        && window.isLossy(partition)
                         && !followsStragglers
                         && !overlapsPrevious(startMs, partition);
               }

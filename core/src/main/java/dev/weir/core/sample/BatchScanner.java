@@ -3,6 +3,8 @@ package dev.weir.core.sample;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +16,8 @@ import java.util.TreeSet;
 /**
  * Turns batches of any number of partitions, all in one window, into partials. The partitions share
  * one table of strata, so a partial's size follows the number of groups, however many partitions
- * went into it.
+ * went into it. An instance must keep to one of the job's sources, since a key may mean another
+ * stratum in the next.
  *
  * <p>What comes out is a pure function of the seed, the log and what the {@link SamplingRecord}
  * records. One thread owns an instance.
@@ -44,6 +47,7 @@ public final class BatchScanner {
   /** How long one batch may keep a live reader from its other work. */
   private static final long LONGEST_READ_MS = 1000;
 
+  private final Job job;
   private final int terms;
   private final Decoder decoder;
   private final Rejects rejects;
@@ -74,6 +78,7 @@ public final class BatchScanner {
 
   public BatchScanner(Setup setup) {
     CompiledJob compiled = setup.compiled();
+    job = compiled.job();
     terms = compiled.terms().size();
     rejects = setup.rejects();
     decoder = setup.decoder();
@@ -197,6 +202,11 @@ public final class BatchScanner {
     if (batch.events() == 0) {
       return batch;
     }
+    int source = job.sourceOf(partition);
+    if (source == Sources.NONE) {
+      return batch;
+    }
+    decoder.beginSource(source);
     rejects.inspect(partition, batch);
     EventBatch.Events events = batch.open();
     if (mayStop) {

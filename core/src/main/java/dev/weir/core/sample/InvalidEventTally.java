@@ -57,8 +57,9 @@ final class InvalidEventTally {
   /** Takes an event whose decode gave a reason. One that belongs to no group is shard 0's. */
   void add(int shard, Event event, double keep, int partition, boolean isInRange) {
     seenByShard[shard]++;
+    int source = compiled.job().sourceOf(partition);
     for (int rule = 0; rule < rules; rule++) {
-      if (!validity.passes(rule, event)) {
+      if (validity.reads(rule, source) && !validity.passes(rule, event)) {
         int at = shard * rules + rule;
         seen[at]++;
         estimates[at] += 1 / keep;

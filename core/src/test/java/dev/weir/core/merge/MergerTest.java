@@ -179,8 +179,8 @@ class MergerTest {
     sendWhole(1);
     assertThat(sum(1).isExact()).isTrue();
 
-    merger.inputHas(
-        new InputGaps(Set.of(new InputLoss(window(1), window(1), window(1))), List.of()));
+    merger.sourcesHave(
+        List.of(new InputGaps(Set.of(new InputLoss(window(1), window(1), window(1))), List.of())));
 
     assertThat(sum(0).isExact()).isTrue();
     assertThat(result(1).eventsMissing()).isEmpty();
@@ -192,13 +192,14 @@ class MergerTest {
     sendWhole(1);
     Bound whole = sum(1);
 
-    merger.inputHas(new InputGaps(Set.of(), List.of(new InputDoubt(window(1), window(1) + 1))));
+    merger.sourcesHave(
+        List.of(new InputGaps(Set.of(), List.of(new InputDoubt(window(1), window(1) + 1)))));
     assertThat(sum(0).isExact()).isTrue();
     assertThat(sum(1).low()).isEqualTo(whole.low());
     assertThat(sum(1).high()).isInfinite();
     assertThat(result(1).eventsMissing()).isEmpty();
 
-    merger.inputHas(InputGaps.NONE);
+    merger.sourcesHave(List.of(InputGaps.NONE));
     assertThat(sum(1)).isEqualTo(whole);
   }
 
@@ -600,7 +601,7 @@ class MergerTest {
 
   @Test
   void aPartialThatReachesPastAKnownCutIsLeftOutThoughItsReaderHasNotWithdrawnIt() {
-    merger.windowsAreByArrival(true);
+    merger.windowsAreByArrivalIn(partition -> true);
     send(0, 0, 0, 10, true, true);
     send(0, 1, 0, 15, true, false);
     merger.draft(window(0));

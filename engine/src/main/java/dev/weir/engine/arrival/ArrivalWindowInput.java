@@ -111,7 +111,7 @@ public final class ArrivalWindowInput implements InputSource {
   }
 
   @Override
-  public long lostByMs() {
+  public long lostByMs(int source) {
     return cuts.accepted().lossMs() - 1;
   }
 

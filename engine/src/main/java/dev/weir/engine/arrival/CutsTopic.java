@@ -7,7 +7,6 @@ import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.Map;
@@ -46,7 +45,7 @@ final class CutsTopic implements WorkerThread.Task {
         new CutSchedule(
             setup.first().firstWindowMs(),
             timeMs -> setup.history().get().jobAt(timeMs).windowLengthMs());
-    partition = new TopicPartition(new TopicNames(setup.job().namespace()).cuts(), 0);
+    partition = new TopicPartition(setup.topics().cuts(), 0);
     reader = reader(kafka, 5000);
     past = new PastCuts(() -> reader(kafka, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
     // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.

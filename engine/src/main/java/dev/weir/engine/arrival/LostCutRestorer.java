@@ -6,7 +6,6 @@ import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.kafka.KafkaFutures;
-import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -45,12 +44,12 @@ final class LostCutRestorer {
     var rebuilt =
         new CutsFromDecisions(cuts.schedule(), input.topicId(), boundaries, this::propose);
     long firstMs = setup.first().firstWindowMs();
-    if (setup.first().inputId() != null && firstMs <= setup.clock().nowMs()) {
-      rebuilt.noteInput(setup.first().inputId(), firstMs);
+    if (firstMs <= setup.clock().nowMs()) {
+      setup.firstTopicId().ifPresent(id -> rebuilt.noteInput(id, firstMs));
     }
-    var topics = new TopicNames(setup.job().namespace());
+    var topics = setup.topics();
     try (var decisions = DecisionsTopicReader.ofShard(setup.kafka(), topics, 0)) {
-      decisions.forEachResult(rebuilt::add);
+      decisions.forEachResult(decision -> setup.ownPart(decision).ifPresent(rebuilt::add));
     }
     rebuilt.finish();
     unconfirmed.forEach(KafkaFutures::await);

@@ -221,13 +221,13 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     node = setup.node();
     kafka = setup.kafka();
     clock = setup.clock();
-    fromLogStart = setup.first().arrival().fromLogStart();
+    fromLogStart = setup.isFromLogStart();
     this.offsets = offsets;
     this.cuts = cuts;
     this.awaiting = awaiting;
     schedule = cuts.schedule();
     history = setup.history();
-    results = new PublishedReach(kafka, new TopicNames(setup.job().namespace()));
+    results = new PublishedReach(kafka, setup.topics(), setup::ownPart);
   }
 
   /** Nodes look at different moments, so that one mostly does the work for all. */

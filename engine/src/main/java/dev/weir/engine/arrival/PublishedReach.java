@@ -9,9 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -28,10 +30,15 @@ final class PublishedReach {
 
   private final KafkaSettings kafka;
   private final TopicNames topics;
+  private final Function<MergeDecision, Optional<MergeDecision>> ownPart;
   private CompletableFuture<List<MergeDecision>> lookup =
       CompletableFuture.completedFuture(List.of());
 
-  PublishedReach(KafkaSettings kafka, TopicNames topics) {
+  PublishedReach(
+      KafkaSettings kafka,
+      TopicNames topics,
+      Function<MergeDecision, Optional<MergeDecision>> ownPart) {
+    this.ownPart = ownPart;
     this.kafka = kafka;
     this.topics = topics;
   }
@@ -74,7 +81,9 @@ final class PublishedReach {
               .flatMap(List::stream);
       // Even an aborted decision shows what readers had put in its window.
       List<MergeDecision> unsettled = log.unsettledResults(Duration.ofMillis(PATIENCE_MS));
-      return Stream.concat(settled, unsettled.stream()).toList();
+      return Stream.concat(settled, unsettled.stream())
+          .flatMap(each -> ownPart.apply(each).stream())
+          .toList();
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.weir.engine.group;
 
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.InputIds;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.CommittedCheckpointText;
@@ -22,7 +24,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -108,6 +112,8 @@ public final class GroupMembership implements WorkerThread.Task {
   private final RebalancePlanner balancer;
   private final NodeStatusFollower statuses;
   private boolean placedLast;
+  private Map<String, Integer> partitionsSeen = Map.of();
+  private int partitionsPlaced;
 
   public GroupMembership(
       NodeContext context,
@@ -155,11 +161,36 @@ public final class GroupMembership implements WorkerThread.Task {
                     (int) POLL_MS,
                     PlacementAssignor.MEMBERSHIP_CONFIG,
                     this));
-    consumer.subscribe(input().topics(), new FetchNothing());
+    consumer.subscribe(context.compiled().job().topics(), new FetchNothing());
   }
 
   InputPartitions input() {
     return context.partitions();
+  }
+
+  /** How many partitions there are to place, given how many each topic is known to have. */
+  int partitionCount(ToIntFunction<String> ofTopic) {
+    Job job = context.compiled().job();
+    partitionsSeen =
+        job.topics().stream().collect(Collectors.toMap(topic -> topic, ofTopic::applyAsInt));
+    context.numbering().coverSoon(partitionsSeen);
+    partitionsPlaced = context.numbering().count(job, partitionsSeen);
+    return partitionsPlaced;
+  }
+
+  private TopicPartition at(int number) {
+    return context.numbering().at(context.compiled().job(), number);
+  }
+
+  /** Partitions that were added to one of several topics can be placed once they have numbers. */
+  private void placeNewlyNumbered() {
+    Job job = context.compiled().job();
+    if (!partitionsSeen.isEmpty()
+        && context.numbering().coverSoon(partitionsSeen)
+        && context.numbering().count(job, partitionsSeen) > partitionsPlaced) {
+      partitionsSeen = Map.of();
+      consumer.enforceRebalance("the input has new partitions");
+    }
   }
 
   WorkPlacement.Member self() {
@@ -183,6 +214,7 @@ public final class GroupMembership implements WorkerThread.Task {
   void given(WorkPlacement.Share newShare, int newGeneration) {
     if (!placedLast) {
       balancer.standDown();
+      partitionsSeen = Map.of();
     }
     placedLast = false;
     if (!newShare.equals(share) && newShare.dryRun().isEmpty()) {
@@ -248,6 +280,7 @@ public final class GroupMembership implements WorkerThread.Task {
       }
       evenOut();
       askForWorkOnceWarm();
+      placeNewlyNumbered();
     } catch (RetriableException | WakeupException e) {
       LOG.debug("The group coordinator did not answer", e);
     }
@@ -258,8 +291,10 @@ public final class GroupMembership implements WorkerThread.Task {
    * old topic's leader epochs, and would never list a partition that is added with a lower one.
    */
   private void followInput() {
-    String current = context.input().topicId();
-    if (!topicId.isEmpty() && !topicId.equals(current)) {
+    int sources = context.compiled().job().sources().count();
+    String current =
+        InputIds.of(IntStream.range(0, sources).mapToObj(s -> context.input(s).topicId()).toList());
+    if (InputIds.differ(topicId, current)) {
       joinAgain();
     }
     topicId = current;
@@ -288,7 +323,7 @@ public final class GroupMembership implements WorkerThread.Task {
     gained.removeAll(readerThreads.partitions());
     // Near a close, a dead node's partitions are left to rescuers.
     boolean someWait = context.clock().nowMs() < takeAtMs && gained.retainAll(awaited.keySet());
-    Set<TopicPartition> asked = gained.stream().map(input()::at).collect(Collectors.toSet());
+    Set<TopicPartition> asked = gained.stream().map(this::at).collect(Collectors.toSet());
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
     applied = !someWait;
     for (TopicPartition partition : asked) {
@@ -352,7 +387,7 @@ public final class GroupMembership implements WorkerThread.Task {
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    uncommitted.forEach((partition, at) -> offsets.put(input().at(partition), at));
+    uncommitted.forEach((partition, at) -> offsets.put(at(partition), at));
     return offsets;
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.engine.group;
 
-import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JsonRecords;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -48,9 +47,9 @@ public final class PlacementAssignor implements ConsumerPartitionAssignor, Confi
         .groupSubscription()
         .forEach(
             (id, joined) -> members.put(id, read(joined.userData(), WorkPlacement.Member.class)));
-    InputPartitions input = membership.input();
     int partitions =
-        input.count(topic -> Objects.requireNonNullElse(cluster.partitionCountForTopic(topic), 0));
+        membership.partitionCount(
+            topic -> Objects.requireNonNullElse(cluster.partitionCountForTopic(topic), 0));
     // A node that was cut off may be in the group twice, until its old session runs out.
     Map<String, String> idOfNode = new HashMap<>();
     members.forEach(
@@ -65,7 +64,11 @@ public final class PlacementAssignor implements ConsumerPartitionAssignor, Confi
     members.forEach(
         (id, member) -> {
           WorkPlacement.Share share = shares.get(member.node());
-          List<TopicPartition> own = share.partitions().stream().map(input::at).toList();
+          List<TopicPartition> own =
+              share.partitions().stream()
+                  .map(membership.input()::at)
+                  .filter(each -> cluster.partition(each) != null)
+                  .toList();
           assignments.put(id, new Assignment(own, ByteBuffer.wrap(JsonRecords.write(share))));
         });
     return new GroupAssignment(assignments);

@@ -1,108 +1,62 @@
 package dev.weir.engine.loss;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
-import dev.weir.core.loss.InputLoss;
-import dev.weir.core.loss.LeaderChange;
-import dev.weir.engine.Durability;
-import dev.weir.engine.InputSettingsWatcher;
-import dev.weir.engine.WorkerThread;
-import dev.weir.engine.loss.InputLossDetector.Finding;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.common.errors.TimeoutException;
 
-/**
- * A command's own look at the input, which also finds what no node has noticed yet. It waits for
- * every leader. One thread owns an instance.
- */
+/** A {@link SourceInspection} of each of a job's sources. One thread owns an instance. */
 public final class InputInspection implements AutoCloseable {
-
-  private final String input;
-  private final Duration patience;
-  private final InputEndsTopic topic;
-  private final InputLossDetector detector;
+  private final List<SourceInspection> bySource = new ArrayList<>();
 
   public InputInspection(
       KafkaSettings kafka, Admin admin, Job job, LongSupplier clock, Duration patience) {
-    this.patience = patience;
-    input = job.topic();
-    var durability =
-        Durability.of(InputSettingsWatcher.settingsOf(admin, input, new DescribeConfigsOptions()));
-    topic = new InputEndsTopic(kafka, new TopicNames(job.namespace()));
-    detector =
-        new InputLossDetector(kafka, admin, input, () -> durability, clock, patience.dividedBy(2));
+    this(kafka, admin, job, Sources.ALL, clock, patience);
+  }
+
+  /** Of only a set of them. */
+  public InputInspection(
+      KafkaSettings kafka,
+      Admin admin,
+      Job job,
+      long sources,
+      LongSupplier clock,
+      Duration patience) {
+    try {
+      for (int source = 0; source < job.sources().count(); source++) {
+        if (Sources.has(sources, source)) {
+          bySource.add(new SourceInspection(kafka, admin, job, source, clock, patience));
+        }
+      }
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
   }
 
   /** Every loss, and the doubts in [fromMs, toMs) that nobody has accepted. It saves nothing. */
   public InputGaps gaps(long fromMs, long toMs) {
-    Finding finding = look(fromMs, toMs);
-    Set<InputLoss> losses = new HashSet<>(topic.losses());
-    finding.loss().ifPresent(losses::add);
-    List<InputDoubt> found =
-        mayTouch(finding, fromMs, toMs) ? detector.narrowDoubts(finding) : List.of();
-    return new InputGaps(
-        losses,
-        InputDoubt.joined(
-            Stream.concat(topic.doubts().stream(), found.stream())
-                .filter(doubt -> doubt.touches(fromMs, toMs))
-                .toList()));
+    InputGaps all =
+        bySource.stream()
+            .map(each -> each.gaps(fromMs, toMs))
+            .reduce(InputGaps.NONE, InputGaps::plus);
+    return new InputGaps(all.losses(), InputDoubt.joined(all.doubts()));
   }
 
   /** Accepts, whole, each doubt that has any time in [fromMs, toMs), and gives those. */
   public List<InputDoubt> accept(long fromMs, long toMs) {
-    Finding finding = look(fromMs, toMs);
-    if (mayTouch(finding, fromMs, toMs)) {
-      topic.save(finding, detector.narrowDoubts(finding));
-    }
-    var doubts = topic.doubts().stream().filter(each -> each.touches(fromMs, toMs)).toList();
-    doubts.forEach(doubt -> topic.save(new InputDoubt.Entry(doubt, true)));
-    return InputDoubt.joined(doubts);
-  }
-
-  /**
-   * If a change of leader matters to that time, running nodes are given a while to vouch for it.
-   */
-  private Finding look(long fromMs, long toMs) {
-    Finding finding = completeLook();
-    long endNs = System.nanoTime() + InputLossWatcher.GRACE.toNanos();
-    while (mayTouch(finding, fromMs, toMs) && System.nanoTime() - endNs < 0) {
-      WorkerThread.rest(200);
-      finding = completeLook();
-    }
-    return finding;
-  }
-
-  private static boolean mayTouch(Finding finding, long fromMs, long toMs) {
-    return LeaderChange.widestDoubts(finding.unexplained().values()).stream()
-        .anyMatch(doubt -> doubt.touches(fromMs, toMs));
-  }
-
-  private Finding completeLook() {
-    topic.catchUp();
-    long giveUpNs = System.nanoTime() + patience.toNanos();
-    while (System.nanoTime() - giveUpNs < 0) {
-      Finding finding = detector.look(topic);
-      if (finding.isComplete()) {
-        return finding;
-      }
-      WorkerThread.rest(20);
-    }
-    throw new TimeoutException("A leader of " + input + " does not answer. Is a broker down?");
+    return InputDoubt.joined(
+        bySource.stream().flatMap(each -> each.accept(fromMs, toMs).stream()).toList());
   }
 
   @Override
   public void close() {
-    detector.close();
-    topic.close();
+    bySource.forEach(SourceInspection::close);
   }
 }

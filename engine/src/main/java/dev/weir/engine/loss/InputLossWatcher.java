@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps watch over the input, and tells a node's mergers what is lost or in doubt. A power cut, an
+ * Keeps watch over one source, and tells a node's mergers what is lost or in doubt. A power cut, an
  * unclean election or a restore takes the input's tail together with the partials and checkpoints
  * that could have shown it. So the input's ends are saved to disk several times a second, with the
  * time until which they were watched, and each change of leader is judged against them.
@@ -77,17 +77,18 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private volatile InputGaps recorded = InputGaps.NONE;
 
   /** Only a few nodes need save the ends. The others follow those, and stand by as witnesses. */
-  public InputLossWatcher(NodeContext context, RestoreWatcher restores, BooleanSupplier savesEnds) {
+  public InputLossWatcher(
+      NodeContext context, int source, RestoreWatcher restores, BooleanSupplier savesEnds) {
     this.context = context;
     this.restores = restores;
     this.savesEnds = savesEnds;
-    topic = new InputEndsTopic(context.kafka(), context.topics());
+    topic = new InputEndsTopic(context.kafka(), context.topics().ofSource(source));
     detector =
         new InputLossDetector(
             context.kafka(),
             context.admin(),
-            context.compiled().job().topic(),
-            context.input()::durability,
+            context.compiled().job().topics().get(source),
+            context.input(source)::durability,
             context.clock()::nowMs,
             PATIENCE);
   }

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.job.InputIds;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
@@ -59,7 +60,10 @@ final class DecisionLookups {
       byWindow.put(windowMs, begin(windowMs, false));
     }
     return Optional.of(
-        found.filter(d -> d.inputId().equals(inputId)).map(MergeDecision::used).orElse(List.of()));
+        found
+            .filter(d -> InputIds.agree(d.inputId(), inputId))
+            .map(MergeDecision::used)
+            .orElse(List.of()));
   }
 
   private Attempt begin(long windowMs, boolean isFirst) {

@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,10 +117,18 @@ final class InputTransactionWatcher implements WorkerThread.Task {
 
   private List<TopicPartition> partitions() {
     var options = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
-    var topics = await(admin.describeTopics(List.of(job.topic()), options).allTopicNames());
-    return topics.get(job.topic()).partitions().stream()
-        .map(each -> new TopicPartition(job.topic(), each.partition()))
-        .toList();
+    List<TopicPartition> partitions = new ArrayList<>();
+    for (var described : admin.describeTopics(job.topics(), options).topicNameValues().entrySet()) {
+      try {
+        await(described.getValue())
+            .partitions()
+            .forEach(
+                each -> partitions.add(new TopicPartition(described.getKey(), each.partition())));
+      } catch (UnknownTopicOrPartitionException deleted) {
+        LOG.debug("A topic that is gone has no transactions", deleted);
+      }
+    }
+    return partitions;
   }
 
   /** A producer has a coordinator's epoch once a marker has been written for it. */

@@ -6,6 +6,7 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.InputIds;
 import dev.weir.core.job.Job;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -66,10 +67,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final int shard;
   private final ShardConsumer consumer;
   private final PartitionCountWatcher partitionCount;
-  private final PartitionCountProbe countProbe;
+  private final List<PartitionCountProbe> countProbes;
   private final WindowOffsetLookups offsetLookups;
   private final DecisionLookups decisionLookups;
-  private final InputLossWatcher losses;
+
+  /** By source. */
+  private final List<InputLossWatcher> losses;
+
   private final InputTransactionWatcher transactions;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
@@ -100,7 +104,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       NodeContext context,
       int shard,
       WindowOffsetLookups offsetLookups,
-      InputLossWatcher losses,
+      List<InputLossWatcher> losses,
       InputTransactionWatcher transactions) {
     this.transactions = transactions;
     this.losses = losses;
@@ -110,7 +114,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
-    countProbe = new PartitionCountProbe(context.kafka(), context.compiled().job().topic());
+    countProbes =
+        context.compiled().job().topics().stream()
+            .map(topic -> new PartitionCountProbe(context.kafka(), topic))
+            .toList();
     decisionLookups = new DecisionLookups(context, shard);
     ownAdmin = context.ownAdminIfFar();
     Admin admin = ownAdmin.orElse(context.admin());
@@ -152,24 +159,33 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public OptionalInt inputPartitions() {
-    boolean isKnown = partitionCount.isCurrent(nowMs()) && losses.hasLooked();
-    countedTopicId = partitionCount.topicId();
+    boolean isKnown =
+        partitionCount.isCurrent(nowMs()) && losses.stream().allMatch(InputLossWatcher::hasLooked);
+    countedTopicId = partitionCount.topicIds();
     return isKnown ? OptionalInt.of(partitionCount.partitions()) : OptionalInt.empty();
   }
 
   @Override
-  public boolean isByArrival() {
-    return context.manifest().byArrival();
+  public boolean isByArrival(int partition) {
+    return context
+        .manifest()
+        .isByArrival(context.numbering().at(context.compiled().job(), partition).topic());
   }
 
   @Override
   public long inputReplacedMs() {
-    return Math.max(partitionCount.replacedMs(), context.source().lostByMs());
+    return losses.size() == 1 ? replacedMs(0) : -1;
+  }
+
+  private long replacedMs(int source) {
+    return Math.max(partitionCount.of(source).replacedMs(), context.source().lostByMs(source));
   }
 
   @Override
-  public InputGaps inputGaps() {
-    return losses.gaps();
+  public List<InputGaps> inputGaps() {
+    return IntStream.range(0, losses.size())
+        .mapToObj(s -> losses.get(s).gaps().lostUntil(losses.size() == 1 ? -1 : replacedMs(s)))
+        .toList();
   }
 
   @Override
@@ -189,7 +205,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Optional<List<MergeDecision.Used>> decidedAt(long timeMs) {
-    return decisionLookups.at(timeMs, partitionCount.topicId());
+    return decisionLookups.at(timeMs, partitionCount.topicIds());
   }
 
   @Override
@@ -385,7 +401,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       return null;
     }
     if (!leader.equals(asked)) {
-      countProbe.ask(leader, partitionCount.topicId());
+      for (int source = 0; source < countProbes.size(); source++) {
+        countProbes.get(source).ask(leader, partitionCount.of(source).topicId());
+      }
     }
     return leader;
   }
@@ -395,10 +413,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
    * others. The one that has just acknowledged the result is not.
    */
   private void requireEveryPartition(MergeDecision decision) {
-    int partitions = countProbe.count(COUNT_ANSWER_MS);
-    if (partitions > decision.used().size()) {
-      partitionCount.hasAtLeast(decision.inputId(), partitions);
-      throw new TimeoutException("The input has partitions that this result overlooks");
+    for (int source = 0; source < countProbes.size(); source++) {
+      String topic = context.compiled().job().topics().get(source);
+      int partitions = countProbes.get(source).count(COUNT_ANSWER_MS);
+      if (partitions > context.partitions().countBelow(decision.used().size(), topic)) {
+        partitionCount.of(source).hasAtLeast(InputIds.of(decision.inputId(), source), partitions);
+        throw new TimeoutException("The input has partitions that this result overlooks");
+      }
     }
   }
 
@@ -461,7 +482,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     resign();
     writer.close();
     spool.clear();
-    countProbe.close();
+    countProbes.forEach(PartitionCountProbe::close);
     plans.close();
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();

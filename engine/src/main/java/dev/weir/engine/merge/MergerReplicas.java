@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /** A node's merger role: two threads for each shard of which it has a replica. For any thread. */
 public final class MergerReplicas implements AutoCloseable {
@@ -33,8 +34,8 @@ public final class MergerReplicas implements AutoCloseable {
   // Started with the first shard, since a node may never have one.
   private WindowOffsetLookups offsetLookups;
   private WorkerThread edgeWorker;
-  private volatile InputLossWatcher lossWatcher;
-  private WorkerThread lossWorker;
+  private volatile List<InputLossWatcher> lossWatchers = List.of();
+  private List<WorkerThread> lossWorkers = List.of();
   private InputTransactionWatcher transactionWatcher;
   private WorkerThread transactionWorker;
   private Optional<WorkerThread> collector = Optional.empty();
@@ -108,21 +109,28 @@ public final class MergerReplicas implements AutoCloseable {
 
   /** Any node that may merge keeps watch, since it may be the only one to see leaders change. */
   public synchronized void watchInput() {
-    if (lossWatcher == null) {
-      lossWatcher = new InputLossWatcher(context, restores, () -> running.containsKey(0));
-      lossWorker = context.start("input-ends", lossWatcher);
+    if (lossWatchers.isEmpty()) {
+      lossWatchers =
+          IntStream.range(0, context.compiled().job().sources().count())
+              .mapToObj(
+                  s -> new InputLossWatcher(context, s, restores, () -> running.containsKey(0)))
+              .toList();
+      lossWorkers = lossWatchers.stream().map(each -> context.start("input-ends", each)).toList();
     }
   }
 
-  private InputLossWatcher losses() {
+  private List<InputLossWatcher> losses() {
     watchInput();
-    lossWatcher.beginLooking();
-    return lossWatcher;
+    lossWatchers.forEach(InputLossWatcher::beginLooking);
+    return lossWatchers;
   }
 
   /** The doubts that wait for an operator, if this node keeps watch. This never blocks. */
   public List<InputDoubt> doubts() {
-    return lossWatcher == null ? List.of() : lossWatcher.recorded().doubts();
+    return lossWatchers.stream()
+        .map(InputLossWatcher::recorded)
+        .reduce(InputGaps.NONE, InputGaps::plus)
+        .doubts();
   }
 
   /**
@@ -130,9 +138,10 @@ public final class MergerReplicas implements AutoCloseable {
    * blocks.
    */
   public Optional<InputGaps> inputGaps() {
-    return Optional.ofNullable(lossWatcher)
-        .filter(InputLossWatcher::hasLooked)
-        .map(watcher -> new InputGaps(watcher.recorded().losses(), watcher.gaps().doubts()));
+    return lossWatchers.stream()
+        .map(watcher -> new InputGaps(watcher.recorded().losses(), watcher.gaps().doubts()))
+        .reduce(InputGaps::plus)
+        .filter(any -> lossWatchers.stream().allMatch(InputLossWatcher::hasLooked));
   }
 
   private InputTransactionWatcher transactions() {
@@ -180,9 +189,7 @@ public final class MergerReplicas implements AutoCloseable {
     running.values().forEach(each -> each.workers().forEach(WorkerThread::close));
     running.clear();
     collector.ifPresent(WorkerThread::abandon);
-    if (lossWorker != null) {
-      lossWorker.abandon();
-    }
+    lossWorkers.forEach(WorkerThread::abandon);
     if (edgeWorker != null) {
       transactionWorker.abandon();
       edgeWorker.close();

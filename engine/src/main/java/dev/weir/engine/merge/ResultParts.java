@@ -66,11 +66,11 @@ public final class ResultParts {
   private ResultParts(
       Job job, Result result, Query query, List<String> measures, long endMs, boolean late) {
 
-    this.result = result;
+    this.result = result.seenBy(job, query);
     this.query = query;
 
     Query ofJob = SignedSumAnswer.stated(job, query);
-    doubted = new UncertainCutAnswer(job, ofJob, result.edges());
+    doubted = new UncertainCutAnswer(job, ofJob, this.result.edges());
     isSelective = ofJob.isSelective();
     heading =
         new ResultBlock.Heading(

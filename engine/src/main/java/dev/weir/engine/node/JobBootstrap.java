@@ -8,7 +8,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
@@ -21,6 +20,7 @@ import dev.weir.kafka.TopicSpec;
 import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,14 +29,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownServerException;
@@ -73,7 +70,10 @@ final class JobBootstrap {
   private final TopicNames topics;
   private final JobTopicMaintainer ownTopics;
   private final boolean byArrival;
-  private final int partitions;
+
+  /** Of a job that has run before, one of several may be gone. */
+  private final List<InputTopicFacts> inputs = new ArrayList<>();
+
   private final Optional<JobHistory> existing;
   private boolean waitedForInput;
 
@@ -130,12 +130,18 @@ final class JobBootstrap {
     this.retrier = retrier;
     topics = new TopicNames(job.namespace());
     awaitBrokers();
-    List<TopicPartitionInfo> input =
-        retrier.waitFor("the input topic " + job.topic(), this::inputPartitions);
-    partitions = input.size();
+    job.topics()
+        .forEach(
+            topic ->
+                retrier
+                    .waitFor("the input topic " + topic, () -> look(topic))
+                    .ifPresent(inputs::add));
     existing = existingHistory();
-    byArrival = checkInput();
-    int replicas = input.get(0).replicas().size();
+    byArrival =
+        existing
+            .map(history -> history.first().byArrival())
+            .orElse(inputs.stream().allMatch(InputTopicFacts::byArrival));
+    int replicas = inputs.get(0).description().partitions().get(0).replicas().size();
     ownTopics = new JobTopicMaintainer(admin, kafka.bootstrap(), awaitBrokers(), replicas);
   }
 
@@ -143,11 +149,26 @@ final class JobBootstrap {
     return retrier.waitFor(A_BROKER, () -> kafka.liveBrokers(admin, ANSWER_TIME));
   }
 
-  private List<TopicPartitionInfo> inputPartitions() {
+  /** Empty for a source that a running job has lost, if the node can do without it. */
+  private Optional<InputTopicFacts> look(String topic) {
+    Optional<JobHistory> running = existingHistory();
     try {
-      return partitionsOf(job.topic());
+      return Optional.of(
+          InputTopicFacts.of(
+              kafka,
+              admin,
+              topic,
+              running.flatMap(history -> InputTopicFacts.settledBy(history, topic))));
     } catch (UnknownTopicOrPartitionException e) {
-      waitedForInput = true;
+      boolean isLastHope =
+          inputs.isEmpty() && job.topics().indexOf(topic) == job.topics().size() - 1;
+      if (!isLastHope
+          && running.filter(history -> history.inputTopics().contains(topic)).isPresent()) {
+        LOG.error(
+            "Topic {} is gone, so what it feeds is missing input until it is made again", topic);
+        return Optional.empty();
+      }
+      waitedForInput |= topic.equals(job.topic());
       throw e;
     }
   }
@@ -158,30 +179,6 @@ final class JobBootstrap {
     } catch (AuthorizationException e) {
       return Optional.empty(); // Making the topics will meet the same refusal, and explain it.
     }
-  }
-
-  /** Says whether windows are by arrival: as when the job began, or else as the input needs. */
-  private boolean checkInput() {
-    var options = new DescribeConfigsOptions();
-    Optional<Config> config =
-        persist(() -> InputSettingsWatcher.settingsOf(admin, job.topic(), options));
-    boolean cuts =
-        existing
-            .map(history -> history.first().byArrival())
-            .orElse(config.filter(InputSettingsWatcher::isStampedByBrokers).isEmpty());
-    if (config.isEmpty()) {
-      String hidden = "Kafka will not show the settings of topic " + job.topic();
-      if (!cuts) {
-        throw new SetupException(hidden + ". Allow DescribeConfigs on it.");
-      }
-      LOG.warn("{}, so it is taken not to be compacted. Allow DescribeConfigs on it.", hidden);
-    }
-    Optional<String> fault =
-        config.flatMap(seen -> InputSettingsWatcher.faultOf(seen, job.topic(), kafka, cuts));
-    if (fault.isPresent()) {
-      throw new SetupException(fault.get());
-    }
-    return cuts;
   }
 
   /** Whether windows are cut at recorded offsets, and not by the brokers' stamps. */
@@ -279,14 +276,6 @@ final class JobBootstrap {
         .offset();
   }
 
-  private List<TopicPartitionInfo> partitionsOf(String topic) {
-    return describe(topic).partitions();
-  }
-
-  private TopicDescription describe(String topic) {
-    return await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
-  }
-
   /** The job's history, which begins with this node's proposal if there was none. */
   JobHistory agree(Producer<byte[], byte[]> producer, Node.Options options, LogClock clock) {
     Optional<JobHistory> history = existing.or(this::history);
@@ -312,12 +301,13 @@ final class JobBootstrap {
                   shards,
                   inputId())
               .withInputs(numbering());
-      if (byArrival) {
+      List<String> cut = InputTopicFacts.namesByArrival(inputs);
+      if (!cut.isEmpty()) {
         boolean takesAll =
             options.startMs().isPresent()
                 ? options.startMs().getAsLong() == Node.EARLIEST
                 : waitedForInput;
-        proposal = proposal.withArrival(new JobManifest.Arrival(takesAll));
+        proposal = proposal.withArrival(new JobManifest.Arrival(takesAll, byArrival ? null : cut));
       }
       var record = proposal.toRecord(job);
       persist(() -> await(producer.send(record)));
@@ -364,11 +354,11 @@ final class JobBootstrap {
   }
 
   private String inputId() {
-    return persist(() -> describe(job.topic())).topicId().toString();
+    return InputTopicFacts.ids(inputs);
   }
 
   private int defaultShards() {
-    return Math.max(1, Math.min(MOST_DEFAULT_SHARDS, partitions / PARTITIONS_PER_SHARD));
+    return Math.max(1, Math.min(MOST_DEFAULT_SHARDS, partitions() / PARTITIONS_PER_SHARD));
   }
 
   private boolean hasRunBefore() {
@@ -402,12 +392,12 @@ final class JobBootstrap {
   }
 
   private OptionalLong firstEventMs(long sinceMs, long nowMs) {
-    if (byArrival) {
+    if (inputs.stream().anyMatch(InputTopicFacts::byArrival)) {
       try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, numbering())) {
         return persist(() -> probe.oldestMs(Math.max(sinceMs, nowMs - OLDEST_BELIEVED.toMillis())));
       }
     }
-    List<TopicPartition> all = numbering().upTo(partitions);
+    List<TopicPartition> all = numbering().upTo(partitions());
     try {
       return persist(() -> new TimeSearch(admin).first(all, sinceMs)).values().stream()
           .mapToLong(TimeSearch.Found::stampMs)
@@ -419,9 +409,12 @@ final class JobBootstrap {
     }
   }
 
-  /** How a new job numbers its partitions. */
   private InputPartitions numbering() {
-    return InputPartitions.of(job.topic());
+    return InputTopicFacts.numbering(inputs);
+  }
+
+  private int partitions() {
+    return inputs.stream().mapToInt(InputTopicFacts::partitions).sum();
   }
 
   private <T> T persist(Supplier<T> call) {

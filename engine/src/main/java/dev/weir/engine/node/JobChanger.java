@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.compose.ChangeBoundary;
+import dev.weir.core.job.InputIds;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.CompiledJobVersions;
@@ -21,7 +22,9 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,16 +141,55 @@ public final class JobChanger {
   static void requireChangeable(JobHistory history, Job wanted) {
     JobManifest latest = history.latest();
     Job job = history.job(latest);
-    if (!wanted.topic().equals(job.topic())) {
-      throw new SetupException(
-          ("The job '%s' reads topic %s, and a job's input cannot be changed. Give this job its own"
-                  + " `namespace:`.")
-              .formatted(job.namespace(), job.topic()));
-    }
+    // A node may still have the file of a version from before a source was added.
+    requireTopicsKept(
+        job,
+        wanted,
+        history.versions().stream()
+            .anyMatch(each -> history.outline(each).topics().equals(wanted.topics())));
     // A node may still have the file of a version from before they were raised.
     if (history.versions().stream().noneMatch(each -> each.shards() == wanted.shards())) {
       requireShards(latest, wanted);
     }
+  }
+
+  private static void requireTopicsKept(Job job, Job wanted, boolean isExcused) {
+    if (!isExcused && Collections.indexOfSubList(wanted.topics(), job.topics()) != 0) {
+      throw new SetupException(
+          ("The job '%s' reads topic %s, and a job's input cannot be changed. Give this job its own"
+                  + " `namespace:`. More `sources` can be added, after those that it has.")
+              .formatted(job.namespace(), String.join(", then ", job.topics())));
+    }
+  }
+
+  /** A next version, with what must be recorded of any sources that it adds. */
+  private JobManifest withNewSources(JobManifest next, JobHistory history, Job nextJob) {
+    int known = history.inputTopics().size();
+    if (nextJob.topics().size() == known) {
+      return next;
+    }
+    List<InputTopicFacts> all = new ArrayList<>();
+    for (String topic : nextJob.topics()) {
+      try {
+        all.add(InputTopicFacts.of(kafka, admin, topic, InputTopicFacts.settledBy(history, topic)));
+      } catch (UnknownTopicOrPartitionException e) {
+        throw new SetupException("There is no topic " + topic + ". Create it first.", e);
+      }
+    }
+    List<String> cut = InputTopicFacts.namesByArrival(all);
+    boolean fromLogStart = next.arrival() != null && next.arrival().fromLogStart();
+    String added = InputTopicFacts.ids(all.subList(known, all.size()));
+    return next.withInputs(
+            history.partitions().covering(InputTopicFacts.counts(all), next.firstWindowMs()))
+        .withInputId(
+            InputIds.of(
+                List.of(
+                    history.latest().inputId() == null ? history.first().inputId() : next.inputId(),
+                    added)))
+        .withArrival(
+            next.byArrival() || cut.isEmpty()
+                ? next.arrival()
+                : new JobManifest.Arrival(fromLogStart, cut));
   }
 
   private static void requireShards(JobManifest latest, Job wanted) {
@@ -180,12 +223,16 @@ public final class JobChanger {
     requireUnusedNames(topics.ofVersion(last.jobVersion() + 1).versionNamespace());
     requireRoomFor(history.versions().stream().map(JobManifest::jobFile), jobFile);
     Job stated = JobFile.parse(jobFile);
+    requireTopicsKept(job, stated, false);
     JobManifest raised = last.raisedTo(stated.shards());
     Job nextJob = stated.onShards(raised.shards());
     requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(history, nextJob, last.firstWindowMs() + 1);
-    createTopics(raised.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
+    createTopics(
+        withNewSources(
+            raised.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), history, nextJob),
+        nextJob);
     var id =
         TransactionalId.ofChangers(
             kafka, admin, topics.ofVersion(last.jobVersion()), last.shards());
@@ -203,7 +250,9 @@ public final class JobChanger {
 
       JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job);
       long fromMs = boundaryMs(history, nextJob, seal.publishedUntilMs() + 1);
-      JobManifest next = raised.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
+      JobManifest next =
+          withNewSources(
+              raised.next(jobFile, fromMs, JobManifest.FORMAT, pinned), history, nextJob);
       commit(writer, seal, next, nextJob);
       deleteScratch(history);
       return next;

@@ -92,6 +92,12 @@ final class JobTopicMaintainer {
   void ensure(JobManifest version, Job job) {
     TopicNames topics = new TopicNames(job.namespace(), version.jobVersion());
     ensure(topics, TopicSpec.sharded(topics, version.shards()));
+    for (int source = 0; source < job.sources().list().size(); source++) {
+      ensure(
+          topics,
+          TopicSpec.ofSource(
+              topics.ofSource(source), version.isByArrival(job.topics().get(source))));
+    }
     if (job.encoding().registry().isPresent()) {
       ensure(topics, List.of(TopicSpec.ofSchemas(topics)));
     }

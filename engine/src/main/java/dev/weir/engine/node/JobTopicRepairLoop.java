@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.InputNumbering;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
@@ -117,6 +118,9 @@ final class JobTopicRepairLoop {
 
   private void writeHistory() {
     JobHistory history = context.history().get();
+    if (!history.partitions().isOpen()) {
+      await(context.producer().send(InputNumbering.record(context.topics(), history.partitions())));
+    }
     List<JobManifest> versions = new ArrayList<>(history.versions());
     Collections.reverse(versions); // So that no node finds the job at an earlier version.
     versions.forEach(

@@ -20,7 +20,7 @@ record KafkaSoundness(Admin admin, Job job) {
     try {
       List<String> topics =
           await(admin.listTopics().names()).stream()
-              .filter(name -> name.equals(job.topic()) || name.startsWith(job.namespace() + "."))
+              .filter(name -> job.topics().contains(name) || name.startsWith(job.namespace() + "."))
               .toList();
       Map<Integer, TopicPartition> oneOfEachLeader = new HashMap<>();
       for (var topic : await(admin.describeTopics(topics).allTopicNames()).values()) {

@@ -2,9 +2,9 @@ package dev.weir.engine.node;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.InputSettingsWatcher;
-import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
@@ -20,6 +20,7 @@ import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.late.LateMarkTask;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.read.SourcesInput;
 import dev.weir.engine.table.NodeTables;
 import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.kafka.KafkaSettings;
@@ -208,8 +209,9 @@ public final class Node implements AutoCloseable {
     var setup =
         new InputSourceContext(
             kafka, history, clock, input, options.name(), options.heap().cutsBytes(), failure);
-    InputSource source =
-        retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
+    SourcesInput source =
+        retrier.waitFor("Kafka to serve the input", () -> SourcesInput.open(setup, Sources.ALL));
+    checks.every(SourcesInput.EVERY_MS, "Opening a new source", source::openNew);
     closers.push(source::close);
     TopicNames topics = new TopicNames(job.namespace(), latest.jobVersion());
     return new NodeContext(

@@ -1,6 +1,8 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SourceJobs;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.NodeContext;
@@ -8,8 +10,11 @@ import dev.weir.kafka.BestEffortSender;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.KeyCheck;
 import io.micrometer.core.instrument.Counter;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Sends the positions of one reader thread's invalid events to the dead-letter topic, up to a limit
@@ -31,7 +36,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   private final Decoder decoder;
   private final Counter invalid;
   private final BestEffortSender sender;
-  private final KeyCheck keys;
+  private final List<KeyCheck> keysBySource;
   private long second;
   private int batchesChecked;
   private int sent;
@@ -40,7 +45,11 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   DeadLetterSender(NodeContext context, Decoder decoder) {
     this.context = context;
     this.decoder = decoder;
-    keys = new KeyCheck(context.compiled().job());
+    Job job = context.compiled().job();
+    keysBySource =
+        IntStream.range(0, job.sources().count())
+            .mapToObj(source -> new KeyCheck(SourceJobs.of(job, source)))
+            .toList();
     sender = new BestEffortSender(context.bulkProducer(), "dead-letters");
     invalid =
         Counter.builder("weir.events.invalid")
@@ -65,6 +74,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
       return;
     }
     batchesChecked++;
+    KeyCheck keys = keysBySource.get(context.compiled().job().sourceOf(partition));
     EventBatch.Events at = batch.open();
     at.limitTimeTo(1);
     for (int left = KEYS_CHECKED_IN_A_BATCH; left > 0 && at.next(); left--) {
@@ -85,7 +95,8 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   }
 
   private void send(int partition, long offset, String reason, String value) {
-    Letter letter = new Letter(context.compiled().job().topic(), partition, offset, reason, value);
+    TopicPartition in = context.numbering().at(context.compiled().job(), partition);
+    Letter letter = new Letter(in.topic(), in.partition(), offset, reason, value);
     sender.offer(
         new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
   }

@@ -22,11 +22,11 @@ public final class InputSourceFactory {
     return byArrival
         ? new AcknowledgementClock(kafka, topics.status())
         : new BrokerClock(
-            kafka, admin, topics, job.topic(), job.windowLengthMs(), System::currentTimeMillis);
+            kafka, admin, topics, job.topics(), job.windowLengthMs(), System::currentTimeMillis);
   }
 
-  public static InputSource open(InputSourceContext setup) {
-    if (setup.first().byArrival()) {
+  static InputSource open(InputSourceContext setup) {
+    if (setup.first().isByArrival(setup.topic())) {
       return ArrivalWindowInput.open(setup);
     }
     return () ->

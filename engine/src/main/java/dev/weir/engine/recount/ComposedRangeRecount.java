@@ -43,7 +43,7 @@ public final class ComposedRangeRecount {
       KafkaSettings kafka, JobHistory history, ComposedWindowBill bill, ComposedWindowBill whole) {
     List<ComposedWindowBill.Part> parts = bill.parts();
     for (ComposedWindowBill.Part part : parts) {
-      if (part.splitsPanes() && history.first().byArrival()) {
+      if (part.splitsPanes() && history.latest().arrival() != null) {
         throw new SetupException(
             ("Some of these windows began before their query did. Until %s the topic was cut at"
                     + " other times than theirs, so leave that time out with --from.")
@@ -75,7 +75,7 @@ public final class ComposedRangeRecount {
         }
       }
     } catch (UnknownTopicOrPartitionException e) {
-      if (exists(kafka, bill.job().topic())) {
+      if (bill.job().topics().stream().allMatch(topic -> exists(kafka, topic))) {
         throw e;
       }
     }
@@ -92,8 +92,8 @@ public final class ComposedRangeRecount {
       Admin admin, JobTopicRangeReader reader, JobHistory history, long timeMs) {
     Job job = history.jobAt(timeMs - 1);
     long paneMs = history.windowBefore(timeMs);
-    InputPartitions input = history.at(paneMs).partitions(job);
     PublishedOffsetRanges known = reader.extents(history, paneMs);
+    InputPartitions input = history.partitions();
     Map<Integer, Long> offsets = new HashMap<>();
     List<TopicPartition> undecided = new ArrayList<>();
     for (int partition = 0; partition < known.input().partitions(); partition++) {

@@ -2,7 +2,9 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.InputIds;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.loss.RecordedGaps;
 import dev.weir.core.merge.MergeDecision;
@@ -19,7 +21,10 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.PartitionCountProbe;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +57,15 @@ final class JobTopicRangeReader implements AutoCloseable {
 
   private final KafkaSettings kafka;
   private final Admin admin;
+  private final long sources;
 
   JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
+    this(kafka, admin, Sources.ALL);
+  }
+
+  /** One to which only a set of the job's sources matter. */
+  JobTopicRangeReader(KafkaSettings kafka, Admin admin, long sources) {
+    this.sources = sources;
     this.kafka = kafka;
     this.admin = admin;
   }
@@ -116,7 +128,7 @@ final class JobTopicRangeReader implements AutoCloseable {
     long previousMs = history.windowBefore(fromMs);
     PublishedOffsetRanges known =
         new PublishedOffsetRanges(
-            previousMs, fromMs, toMs, job.windowLengthMs(), input(job, manifest));
+            previousMs, fromMs, toMs, job.windowLengthMs(), input(history, manifest));
     long firstMs = Math.max(previousMs, history.first().firstWindowMs());
     long windows =
         (firstMs < fromMs ? 1 : 0) + (toMs - Math.max(fromMs, firstMs)) / job.windowLengthMs();
@@ -155,9 +167,13 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** The losses and doubts that nodes have recorded. */
-  InputGaps findings(TopicNames topics) {
+  InputGaps findings(Job job) {
     RecordedGaps recorded = new RecordedGaps();
-    findings(topics, record -> recorded.take(record.value()));
+    for (int source = 0; source < job.sources().count(); source++) {
+      findings(
+          new TopicNames(job.namespace()).ofSource(source),
+          record -> recorded.take(record.value()));
+    }
     return recorded.gaps();
   }
 
@@ -244,10 +260,25 @@ final class JobTopicRangeReader implements AutoCloseable {
         .ifPresent(from -> read(partition, from.offset(), end(partition), wantsMore));
   }
 
-  PublishedOffsetRanges.Input input(Job job, JobManifest manifest) {
-    TopicDescription topic = describe(job.topic());
-    String id = topic.topicId().toString();
-    return new PublishedOffsetRanges.Input(id, manifest.isInput(id), partitionsOf(kafka, topic));
+  PublishedOffsetRanges.Input input(JobHistory history, JobManifest version) {
+    Job job = history.job(version);
+    List<String> ids = new ArrayList<>(Collections.nCopies(job.sources().count(), ""));
+    Map<String, Integer> partitions = new HashMap<>();
+    for (int source = 0; source < ids.size(); source++) {
+      if (Sources.has(sources, source)) {
+        TopicDescription topic = describe(job.topics().get(source));
+        ids.set(source, topic.topicId().toString());
+        partitions.put(topic.name(), partitionsOf(kafka, topic));
+      }
+    }
+    history.numbering().cover(partitions);
+    String id = InputIds.of(ids);
+    return new PublishedOffsetRanges.Input(
+        id,
+        version.isInput(id),
+        history.numbering().count(job, partitions),
+        job.sources(),
+        p -> job.sourceOf(p) != Sources.NONE && Sources.has(sources, job.sourceOf(p)));
   }
 
   /**

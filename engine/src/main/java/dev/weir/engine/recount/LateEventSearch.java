@@ -102,6 +102,7 @@ record LateEventSearch(
     try (var committed = new BlockingBatchFetcher(kafka, input);
         var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, input)) {
       for (Tail tail = tails.poll(); tail != null; tail = tails.poll()) {
+        found.beginPartition(tail.partition);
         committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
         uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);
       }

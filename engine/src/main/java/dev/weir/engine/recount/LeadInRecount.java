@@ -120,7 +120,7 @@ final class LeadInRecount {
 
   private boolean isInDoubt() {
     try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
-      return reader.findings(context.topics()).isInDoubt(fromMs, toMs);
+      return reader.findings(job).isInDoubt(fromMs, toMs);
     }
   }
 
@@ -166,13 +166,14 @@ final class LeadInRecount {
     PublishedOffsetRanges known;
     try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
       known = reader.extentsOfPublished(history, firstMs, endMs);
-      reader.findings(context.topics()).losses().forEach(known::add);
+      reader.findings(own).losses().forEach(known::add);
     }
     boolean lacksCuts =
-        version.byArrival()
+        version.arrival() != null
             && !query.isInEventTime()
             && !query.composition().orElseThrow().windows().fitsPanesOf(lengthMs);
     if (lacksCuts
+        || job.readsMoreThan(own, query)
         || !LongStream.iterate(firstMs, ms -> ms < endMs, ms -> ms + lengthMs)
             .allMatch(ms -> ms < version.firstWindowMs() || known.has(ms))) {
       return Optional.of(UnrecountableReason.NO_DECISION);

@@ -27,14 +27,18 @@ final class RetentionWarning {
   private static final double WARN_AT = 0.5;
 
   private final NodeContext context;
-  private final String topic;
+
   private volatile double used;
+
+  /** The source that is kept for the shortest time. */
+  private String topic;
+
   private long checkedMs;
   private long warnedMs;
 
   RetentionWarning(NodeContext context) {
     this.context = context;
-    topic = context.compiled().job().topic();
+
     Gauge.builder("weir.recount.retention.used", this, watch -> watch.used)
         .description("Age of the oldest window that awaits a recount, over how long input is kept")
         .register(context.meters());
@@ -48,7 +52,13 @@ final class RetentionWarning {
     } else if (nowMs - checkedMs > EVERY_MS) {
       checkedMs = nowMs;
       try {
-        used = (double) (nowMs - oldestWaitingMs.getAsLong()) / keptMs(reader, nowMs);
+        double leastKeptMs = Double.POSITIVE_INFINITY;
+        for (String each : context.history().get().inputTopics()) {
+          double keptMs = keptMs(each, reader, nowMs);
+          topic = keptMs <= leastKeptMs ? each : topic;
+          leastKeptMs = Math.min(leastKeptMs, keptMs);
+        }
+        used = (double) (nowMs - oldestWaitingMs.getAsLong()) / leastKeptMs;
       } catch (KafkaException e) {
         LOG.debug("The input's retention cannot be read", e);
       }
@@ -70,7 +80,7 @@ final class RetentionWarning {
    * How long the input is kept. A limit in bytes can be turned into a time only once it has begun
    * to delete.
    */
-  private double keptMs(JobTopicRangeReader reader, long nowMs) {
+  private double keptMs(String topic, JobTopicRangeReader reader, long nowMs) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     Config config =
         await(context.admin().describeConfigs(List.of(resource)).values().get(resource));

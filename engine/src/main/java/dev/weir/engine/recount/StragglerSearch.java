@@ -5,23 +5,30 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.engine.JobManifest;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TimeSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
 /** Finds stragglers for a job with {@code recounts: off}, by asking for offsets alone. */
-record StragglerSearch(Admin admin, InputPartitions input) {
+record StragglerSearch(Admin admin, InputPartitions input, JobManifest version) {
 
   /** How many lie between the previous result's end and the place where a window now begins. */
   long before(long windowMs, PublishedOffsetRanges known) {
-    List<TopicPartition> partitions = input.upTo(known.input().partitions());
+    List<TopicPartition> partitions =
+        IntStream.range(0, known.input().partitions())
+            .filter(known.input().isWanted())
+            .mapToObj(input::at)
+            .filter(each -> !version.isByArrival(each.topic()))
+            .toList();
     // In this order, all that is before an end was searched, and none of it deleted meanwhile.
     var ends = list(partitions, OffsetSpec.latest());
     var found = new TimeSearch(admin).first(partitions, windowMs);

@@ -7,6 +7,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
@@ -26,6 +27,7 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.read.SourcesInput;
 import dev.weir.engine.scan.RangeScan;
 import dev.weir.engine.scan.RangeScanner;
 import dev.weir.engine.transaction.ForgottenTransactions;
@@ -35,6 +37,7 @@ import dev.weir.query.Decoders;
 import dev.weir.query.json.VectorTrainer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -42,6 +45,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -160,7 +164,8 @@ public final class TimeRangeRecount {
   /** The same for one part of a longer bill. */
   ExactTotals run(BillEdges edges) {
     try (Admin admin = kafka.admin();
-        JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
+        JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin, sources())) {
+      requireEverySource();
       requireCutsTopic(reader);
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
@@ -168,6 +173,7 @@ public final class TimeRangeRecount {
         awaitEnd(clock);
         ForgottenTransactions.end(kafka, admin, history);
         var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
+        IntStream.range(1, job.sources().count()).forEach(s -> settings.ofSource(s, history));
         settings.look();
         var setup =
             new InputSourceContext(
@@ -178,7 +184,7 @@ public final class TimeRangeRecount {
                 "recount",
                 HeapShare.CUTS.of(Runtime.getRuntime().maxMemory()),
                 new CompletableFuture<>());
-        try (InputSource source = InputSourceFactory.open(setup)) {
+        try (InputSource source = SourcesInput.open(setup, sources())) {
           long startedMs = clock.nowMs();
           ExactTotals totals = addUp(reader, source, clock);
           totals = awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
@@ -198,16 +204,41 @@ public final class TimeRangeRecount {
 
   /** Counts the late events of these windows from an offset of each partition on. */
   void countLate(Admin admin, Map<Integer, Long> starts, ExactTotals totals) {
-    new LateEventSearch(kafka, admin, manifest.partitions(job), toMs, this::newTotals)
-        .addTo(totals, starts, MOST_THREADS);
+    Map<Integer, Long> wanted = new HashMap<>(starts);
+    wanted.keySet().removeIf(p -> !Sources.has(sources(), job.sourceOf(p)));
+    new LateEventSearch(kafka, admin, history.partitions(), toMs, this::newTotals)
+        .addTo(totals, wanted, MOST_THREADS);
+  }
+
+  /** The set of those that it reads. No other can keep it from being exact. */
+  private long sources() {
+    long read = readingJob.sourcesOf(query);
+    return IntStream.range(0, job.sources().count())
+        .filter(s -> Sources.has(read, s))
+        .mapToLong(s -> 1L << s)
+        .sum();
+  }
+
+  private void requireEverySource() {
+    if (readingJob.readsMoreThan(job, query)) {
+      throw new Refusal(
+          UnrecountableReason.NO_DECISION,
+          "A window has events from before %s, when the job did not yet read all of its sources. Give a later --from."
+              .formatted(Instant.ofEpochMilli(history.endMs(manifest))));
+    }
   }
 
   private void requireCutsTopic(JobTopicRangeReader reader) {
-    String cuts = new TopicNames(job.namespace()).cuts();
-    try {
-      if (manifest.byArrival()) {
-        reader.describe(cuts);
+    for (int source = 0; source < job.sources().count(); source++) {
+      if (Sources.has(sources(), source) && manifest.isByArrival(job.topics().get(source))) {
+        requireTopic(reader, new TopicNames(job.namespace()).ofSource(source).cuts());
       }
+    }
+  }
+
+  private static void requireTopic(JobTopicRangeReader reader, String cuts) {
+    try {
+      reader.describe(cuts);
     } catch (UnknownTopicOrPartitionException e) {
       throw new SetupException(
           "Topic %s, which says where windows lie, has been deleted. Start a node, which restores it."
@@ -241,7 +272,7 @@ public final class TimeRangeRecount {
 
   private ExactTotals addUp(JobTopicRangeReader reader, InputSource source, LogClock clock) {
     long windowBytes =
-        HEAP_BYTES_PER_PARTITION_AND_WINDOW * (reader.input(job, manifest).partitions() + 1);
+        HEAP_BYTES_PER_PARTITION_AND_WINDOW * (reader.input(history, manifest).partitions() + 1);
     long heapBytes = Math.min(MOST_HEAP_COUNTED, Runtime.getRuntime().maxMemory());
     long runMs = Math.max(1, heapBytes / windowBytes) * job.windowLengthMs();
     return LongStream.iterate(fromMs, ms -> ms < toMs, ms -> ms + runMs)
@@ -264,7 +295,7 @@ public final class TimeRangeRecount {
     ExactTotals totals = read(run, known, source);
     unfound.values().removeIf(events -> events <= 0);
     refuse(unfound.keySet().stream().sorted().toList(), UnrecountableReason.INPUT_LOST);
-    if (!reader.input(job, manifest).id().equals(known.input().id())) {
+    if (!reader.input(history, manifest).id().equals(known.input().id())) {
       refuse(List.of(fromMs, toMs - job.windowLengthMs()), UnrecountableReason.INPUT_LOST);
     }
     return totals;
@@ -273,7 +304,8 @@ public final class TimeRangeRecount {
   private InputGaps gaps(LogClock clock) {
     try (Admin admin = kafka.admin();
         var input =
-            new InputInspection(kafka, admin, job, clock::nowMs, Duration.ofMillis(PATIENCE_MS))) {
+            new InputInspection(
+                kafka, admin, job, sources(), clock::nowMs, Duration.ofMillis(PATIENCE_MS))) {
       return input.gaps(fromMs, toMs);
     }
   }
@@ -334,6 +366,7 @@ public final class TimeRangeRecount {
     private final RecountProgress progress;
     private ExactTotals totals = newTotals();
     private CompletenessCheckedRead.Range inHand;
+
     private long reachedMs;
     private long doneToMs;
 
@@ -352,6 +385,7 @@ public final class TimeRangeRecount {
     @Override
     public CompletenessCheckedRead.Receiver receiverOf(CompletenessCheckedRead.Range range) {
       inHand = range;
+
       doneToMs = range.fromMs();
       reachedMs = 0;
       return this;
@@ -360,6 +394,7 @@ public final class TimeRangeRecount {
     @Override
     public void take(long windowMs, EventBatch batch) {
       reachedMs = Math.max(reachedMs, Math.max(windowMs, batch.timestampMs()));
+      totals.beginPartition(inHand.partition());
       totals.add(
           paneMs == job.windowLengthMs() ? windowMs : WindowArithmetic.floor(reachedMs, paneMs),
           batch);
@@ -380,7 +415,7 @@ public final class TimeRangeRecount {
   }
 
   private boolean isBeforeCuts(long windowMs) {
-    return manifest.byArrival() && windowMs < history.first().firstWindowMs();
+    return manifest.arrival() != null && windowMs < history.first().firstWindowMs();
   }
 
   private void refuse(InputDoubt doubt) {

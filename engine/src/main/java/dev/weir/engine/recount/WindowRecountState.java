@@ -102,7 +102,7 @@ final class WindowRecountState {
     known =
         reader.extentsOfPublished(
             context.history().get(), windowMs, windowMs + job.windowLengthMs());
-    reader.findings(context.topics()).losses().forEach(known::add);
+    reader.findings(job).losses().forEach(known::add);
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
     } else if (!known.lostWindows().isEmpty()) {
@@ -110,22 +110,33 @@ final class WindowRecountState {
     } else if (!isOnlySearched()) {
       // Cuts leave no stragglers.
       awaitedMs = version.byArrival() ? awaitedMs : awaited(laterEdges, job);
-      IntStream.range(0, known.input().partitions())
+      IntStream.range(0, known.partitionsToRead(windowMs))
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
     } else if (!version.byArrival()) {
       laterEdges.complete(known);
       stragglersBefore =
-          new StragglerSearch(context.admin(), context.partitions()).before(windowMs, known);
+          new StragglerSearch(context.admin(), context.partitions(), version)
+              .before(windowMs, known);
     }
   }
 
   private OptionalLong awaited(LaterEdgeFinder laterEdges, Job job) {
     OptionalLong laterMs = laterEdges.complete(known);
     boolean isSettled =
-        laterMs.isEmpty()
-            || new SettledEnds(context.admin(), context.clock(), reader.describe(job.topic()))
-                .includes(windowMs + job.windowLengthMs(), known.lackingEnd());
+        laterMs.isEmpty() || job.topics().stream().allMatch(topic -> isSettled(topic, job));
     return isSettled ? OptionalLong.empty() : laterMs;
+  }
+
+  private boolean isSettled(String topic, Job job) {
+    List<Integer> open =
+        known.lackingEnd().stream()
+            .map(context.partitions()::at)
+            .filter(partition -> partition.topic().equals(topic))
+            .map(TopicPartition::partition)
+            .toList();
+    return context.history().get().latest().isByArrival(topic)
+        || new SettledEnds(context.admin(), context.clock(), reader.describe(topic))
+            .includes(windowMs + job.windowLengthMs(), open);
   }
 
   /** Whether its job wants no recounts, so that nothing is read and no record is written. */
@@ -200,7 +211,10 @@ final class WindowRecountState {
       return Optional.of(unrecountable(shard, obstacle.get(), spool));
     }
     if (shard == 0
-        && !reader.input(compiled.job(), context.manifest()).id().equals(known.input().id())) {
+        && !reader
+            .input(context.history().get(), context.history().get().at(windowMs))
+            .id()
+            .equals(known.input().id())) {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(context.heapFor(HeapShare.RECOUNT));

@@ -17,6 +17,7 @@ import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.ShardLedgers;
 import dev.weir.engine.table.PastRows;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BlockingBatchFetcher;
@@ -61,6 +62,7 @@ public final class Replay implements AutoCloseable {
 
   private final KafkaSettings kafka;
   private final JobManifest manifest;
+  private final JobHistory history;
   private final CompiledJob compiled;
   private final long endMs;
   private final ComposedReplay composed;
@@ -99,6 +101,7 @@ public final class Replay implements AutoCloseable {
     endMs = history.endMs(manifest);
     this.kafka = kafka;
     this.manifest = manifest;
+    this.history = history;
     compiled = new CompiledJob(history.job(manifest));
     TopicNames topics = new TopicNames(compiled.job().namespace(), manifest.jobVersion());
     ledgers =
@@ -231,8 +234,8 @@ public final class Replay implements AutoCloseable {
   }
 
   private RangeReader openReader() {
-    BlockingBatchFetcher fetcher =
-        new BlockingBatchFetcher(kafka, manifest.partitions(compiled.job()));
+    InputPartitions input = history.partitions();
+    BlockingBatchFetcher fetcher = new BlockingBatchFetcher(kafka, input);
     return new RangeReader(
         (p, from, to, each) ->
             fetcher.read(
@@ -240,7 +243,9 @@ public final class Replay implements AutoCloseable {
                 from,
                 to,
                 PATIENCE,
-                batch -> each.accept(manifest.byArrival() ? batch.untimed() : batch)),
+                batch ->
+                    each.accept(
+                        manifest.isByArrival(input.at(p).topic()) ? batch.untimed() : batch)),
         fetcher::close);
   }
 

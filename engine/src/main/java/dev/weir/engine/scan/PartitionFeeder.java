@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
@@ -41,7 +42,7 @@ final class PartitionFeeder implements AutoCloseable {
 
   private final InputConnection input;
   private final InputLog log;
-  private final String topic;
+
   private final Consumer<EventBatch> forewarning;
   private final long patienceMs;
   private final ArrayDeque<EventBatch> fetched = new ArrayDeque<>();
@@ -58,7 +59,7 @@ final class PartitionFeeder implements AutoCloseable {
     input = source.connect();
     input.giveWay();
     log = input.log();
-    topic = job.topic();
+
     forewarning = Decoders.forewarning(job);
     this.patienceMs = patienceMs;
   }
@@ -105,8 +106,12 @@ final class PartitionFeeder implements AutoCloseable {
                   + " transaction open? On a tiered topic, raise the brokers'"
                   + " remote.fetch.max.wait.ms. 'weir bill' needs no input where results give exact"
                   + " totals.")
-              .formatted(read.range().partition(), topic, read.position()));
+              .formatted(inHand().partition(), inHand().topic(), read.position()));
     }
+  }
+
+  private TopicPartition inHand() {
+    return input.at(read.range().partition());
   }
 
   private void deliver() {
@@ -140,8 +145,8 @@ final class PartitionFeeder implements AutoCloseable {
                   + " delete the partition's records up to its end.")
               .formatted(
                   batch.baseOffset(),
-                  read.range().partition(),
-                  topic,
+                  inHand().partition(),
+                  inHand().topic(),
                   Instant.ofEpochMilli(batch.timestampMs())));
     }
   }
@@ -149,7 +154,7 @@ final class PartitionFeeder implements AutoCloseable {
   /** Asks the leader one thing, and says whether that helped. */
   private boolean advance(InputLog.Leader leader) {
     if (topicId != null && !topicId.equals(leader.topicId())) {
-      throw new TimeoutException("Topic " + topic + " has just been created again");
+      throw new TimeoutException("Topic " + inHand().topic() + " has just been created again");
     }
     topicId = leader.topicId();
     if (read.isLocated()) {

@@ -53,6 +53,7 @@ public final class RangeScan {
       PublishedOffsetRanges known, long fromMs, long toMs, long windowLengthMs) {
     return new RangeScan(
         IntStream.range(0, known.input().partitions())
+            .filter(known.input().isWanted())
             .mapToObj(p -> new Range(p, fromMs, toMs, windowLengthMs, w -> known.of(w, p)))
             .toList(),
         known::olderThanRun);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
@@ -98,8 +100,24 @@ class PartitionCountWatcherTest {
     var manifest = new JobManifest(FILE, 0, 1, SHARDS, TOPIC_ID.toString());
     var input = new InputSettingsWatcher(null, admin, TOPIC, manifest, clock);
     return new NodeContext(
-        "node", COMPILED, manifest, null, false, null, 0, null, null, admin, null, null, clock,
-        input, null, null, null, null);
+        "node",
+        COMPILED,
+        manifest,
+        new JobHistoryFollower(null, null, JobHistory.of(manifest, COMPILED.job())),
+        false,
+        null,
+        0,
+        null,
+        null,
+        admin,
+        null,
+        null,
+        clock,
+        input,
+        null,
+        null,
+        null,
+        null);
   }
 
   private <T> T fake(Class<T> type) {

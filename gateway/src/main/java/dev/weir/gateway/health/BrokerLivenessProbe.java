@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -53,6 +54,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   private final LongSupplier clock;
   private final List<String> topics = new ArrayList<>();
   private final Optional<InputTopicProbe> input;
+  private final List<InputTopicProbe> others = new ArrayList<>();
   private final Map<String, List<PartitionInfo>> partitions = new TreeMap<>();
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private int rounds;
@@ -71,6 +73,10 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     client = new ProbeClient(kafka);
     brokers = client.call(shared -> shared);
     input = inputTopic.map(topic -> new InputTopicProbe(kafka, admin, brokers, topic, clock));
+    for (InputProbeConfig other : inputTopic.map(InputProbeConfig::others).orElse(List.of())) {
+      topics.add(other.topic());
+      others.add(new InputTopicProbe(kafka, admin, brokers, other, clock));
+    }
     client.execute(shared -> topics.forEach(shared::partitionsOf));
   }
 
@@ -104,7 +110,9 @@ public final class BrokerLivenessProbe implements AutoCloseable {
 
   private boolean hasHeardAll() {
     return contacts.values().stream().allMatch(each -> each.heardMs > 0 || !each.listed)
-        && (contacts.isEmpty() || input.map(InputTopicProbe::isInformed).orElse(true));
+        && (contacts.isEmpty()
+            || Stream.concat(input.stream(), others.stream())
+                .allMatch(InputTopicProbe::isInformed));
   }
 
   private void round(BooleanSupplier done) {
@@ -113,7 +121,8 @@ public final class BrokerLivenessProbe implements AutoCloseable {
           rounds++;
           brokers.refreshFromReplicasOf(topics.subList(0, 1));
           contacts.values().forEach(this::ask);
-          input.ifPresent(probe -> probe.ask(partitionsOf(probe.topic())));
+          Stream.concat(input.stream(), others.stream())
+              .forEach(probe -> probe.ask(partitionsOf(probe.topic())));
         });
     long startNs = System.nanoTime();
     while (System.nanoTime() - startNs < ROUND_NS && !holds(done)) {
@@ -178,7 +187,8 @@ public final class BrokerLivenessProbe implements AutoCloseable {
         contacts.isEmpty() && rounds >= MOST_SILENT_ROUNDS,
         stuck,
         lastStuckMs,
-        input.map(InputTopicProbe::state).orElse(KafkaHealthReport.Input.UNKNOWN));
+        input.map(InputTopicProbe::state).orElse(KafkaHealthReport.Input.UNKNOWN),
+        others.stream().collect(Collectors.toMap(InputTopicProbe::topic, InputTopicProbe::state)));
   }
 
   /** A write waits for every in-sync replica, and of three replicas two usually must be in sync. */

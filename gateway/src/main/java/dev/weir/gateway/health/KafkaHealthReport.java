@@ -1,6 +1,7 @@
 package dev.weir.gateway.health;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * Kafka as a {@link BrokerLivenessProbe} last found it.
@@ -9,9 +10,25 @@ import java.util.List;
  * @param unreachable whether no broker has ever answered, so that none is known
  * @param stuck the topics of which some partition cannot take an acknowledged write
  * @param lastStuckMs when any last could not, or 0
+ * @param otherInputs by topic, the job's sources after the first
  */
 public record KafkaHealthReport(
-    List<Broker> brokers, boolean unreachable, List<String> stuck, long lastStuckMs, Input input) {
+    List<Broker> brokers,
+    boolean unreachable,
+    List<String> stuck,
+    long lastStuckMs,
+    Input input,
+    Map<String, Input> otherInputs) {
+
+  /** Of a job with one source. */
+  public KafkaHealthReport(
+      List<Broker> brokers,
+      boolean unreachable,
+      List<String> stuck,
+      long lastStuckMs,
+      Input input) {
+    this(brokers, unreachable, stuck, lastStuckMs, input, Map.of());
+  }
 
   /** Before the first look. */
   public static final KafkaHealthReport UNKNOWN =
@@ -48,5 +65,11 @@ public record KafkaHealthReport(
 
   public List<Broker> down() {
     return brokers.stream().filter(broker -> !broker.up()).toList();
+  }
+
+  /** Whether none of the job's sources is gone or misconfigured. */
+  public boolean hasFitInputs() {
+    return input.fault().isEmpty()
+        && otherInputs.values().stream().allMatch(other -> other.fault().isEmpty());
   }
 }

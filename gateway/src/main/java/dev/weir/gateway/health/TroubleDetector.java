@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -61,13 +62,14 @@ public final class TroubleDetector {
   private List<Trouble> all() {
     KafkaHealthReport kafka = evidence.kafka();
     ofBrokers(kafka).ifPresent(troubles::add);
-    checkInputTopic(kafka.input());
+    checkInputTopic(job.topic(), kafka.input());
+    new TreeMap<>(kafka.otherInputs()).forEach(this::checkInputTopic);
     boolean kafkaWorks = !kafka.unreachable() && nowMs - kafka.lastStuckMs() > RECOVERY_MS;
     if (kafkaWorks && evidence.current()) {
       troubles.addAll(NodeTroubleDetector.absences(evidence.nodes(), nowMs));
       // Nodes cannot read a misconfigured topic, and that must not be reported as slowness or
       // overload.
-      if (kafka.input().fault().isEmpty()) {
+      if (kafka.hasFitInputs()) {
         NodeTroubleDetector.fetchQuota(evidence.nodes()).ifPresent(troubles::add);
         troubles.addAll(NodeTroubleDetector.slowNodes(evidence.nodes()));
         checkNoInput(kafka.input());
@@ -195,13 +197,13 @@ public final class TroubleDetector {
         "Wait if it has just started. Otherwise ask another gateway, and read this one's log.");
   }
 
-  private void checkInputTopic(KafkaHealthReport.Input input) {
+  private void checkInputTopic(String topic, KafkaHealthReport.Input input) {
     if (!input.fault().isEmpty()) {
       add(
           Cause.KAFKA,
           Severity.ALARM,
-          "topic " + job.topic(),
-          "Kafka topic %s is misconfigured".formatted(job.topic()),
+          "topic " + topic,
+          "Kafka topic %s is misconfigured".formatted(topic),
           "Until it is put right, Weir cannot count its events, and windows are missing input.",
           input.fault());
     }
@@ -214,7 +216,7 @@ public final class TroubleDetector {
           "A producer's open transaction holds back " + where,
           "Nothing behind it can be read until it ends. Windows that follow the brokers' stamps are missing input meanwhile, and windows by arrival get its events later.",
           "Find the producer with: %s describe-producers --topic %s --partition %d"
-              .formatted(command("kafka-transactions.sh"), job.topic(), input.heldBack().get(0)));
+              .formatted(command("kafka-transactions.sh"), topic, input.heldBack().get(0)));
     }
   }
 

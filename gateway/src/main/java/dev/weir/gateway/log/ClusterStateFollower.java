@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -23,7 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class ClusterStateFollower implements AutoCloseable {
 
   private final KafkaSettings kafka;
-  private final InputProbeConfig input;
+  private final Supplier<InputProbeConfig> input;
   private final TopicNames topics;
   private final ClusterState cluster;
   private final LongSupplier clock;
@@ -31,9 +32,13 @@ public final class ClusterStateFollower implements AutoCloseable {
   private final List<TopicFollower.Following> following = new CopyOnWriteArrayList<>();
 
   public ClusterStateFollower(
-      KafkaSettings kafka, Job job, boolean byArrival, ClusterState cluster, LongSupplier clock) {
+      KafkaSettings kafka,
+      Job job,
+      Supplier<InputProbeConfig> input,
+      ClusterState cluster,
+      LongSupplier clock) {
     this.kafka = kafka;
-    this.input = new InputProbeConfig(job.topic(), byArrival);
+    this.input = input;
     this.topics = new TopicNames(job.namespace());
     this.cluster = cluster;
     this.clock = clock;
@@ -53,11 +58,14 @@ public final class ClusterStateFollower implements AutoCloseable {
   }
 
   private void probe() throws InterruptedException {
-    try (BrokerLivenessProbe probe =
-        new BrokerLivenessProbe(kafka, topics, Optional.of(input), clock)) {
-      while (true) {
-        RetryingThread.stopIfClosed();
-        cluster.saw(probe.step());
+    while (true) {
+      InputProbeConfig watched = input.get();
+      try (BrokerLivenessProbe probe =
+          new BrokerLivenessProbe(kafka, topics, Optional.of(watched), clock)) {
+        while (watched.equals(input.get())) { // A change of job may add a source.
+          RetryingThread.stopIfClosed();
+          cluster.saw(probe.step());
+        }
       }
     }
   }

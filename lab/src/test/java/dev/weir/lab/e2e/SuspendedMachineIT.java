@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.engine.BrokerClock;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class SuspendedMachineIT {
               site.kafka(),
               admin,
               site.topics(),
-              site.input(),
+              List.of(site.input()),
               WINDOW_MS,
               () -> System.currentTimeMillis() + suspendedMs.get());
       try {

@@ -324,4 +324,9 @@ final class CompiledExpression implements FieldFormula {
   public String toString() {
     return digest;
   }
+
+  @Override
+  public boolean needsOnlyItsInputs() {
+    return true;
+  }
 }

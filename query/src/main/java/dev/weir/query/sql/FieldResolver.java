@@ -8,6 +8,7 @@ import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.table.FollowedCellFormula;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -22,8 +23,9 @@ import net.sf.jsqlparser.schema.Column;
  * Finds the field that an expression of one query stands for: a declared one, or one computed.
  *
  * @param table the name that may be put before a column: the topic's, or its alias
+ * @param from null if the job has one source
  */
-record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins) {
+record FieldResolver(SqlTableSchema schema, String table, Relation from, List<LookupJoin> joins) {
 
   private static final String NAME = "(?:\"[^\"]*+\"|`[^`]*+`|[A-Za-z_@$][\\w@$]*+)";
 
@@ -40,7 +42,7 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
               .split("\\s", -1));
 
   FieldResolver(SqlTableSchema schema, String table) {
-    this(schema, table, List.of());
+    this(schema, table, null, List.of());
   }
 
   static boolean isAggregate(String function) {
@@ -60,29 +62,44 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
 
   FieldResolver with(LookupJoin join) {
     return new FieldResolver(
-        schema, table, Stream.concat(joins.stream(), Stream.of(join)).toList());
+        schema, table, from, Stream.concat(joins.stream(), Stream.of(join)).toList());
   }
 
   boolean hasTable(String alias) {
     return table.equals(alias) || joins.stream().anyMatch(join -> join.alias().equals(alias));
   }
 
-  /** Passed by the events that every inner join finds a row for. */
+  /** Passed by the events that it reads, and that every inner join finds a row for. */
   Condition matched() {
-    return ConditionTranslator.all(joins.stream().map(LookupJoin::matched).toList());
+    return ConditionTranslator.all(
+        Stream.concat(
+                Stream.ofNullable(from).map(Relation::rows),
+                joins.stream().map(LookupJoin::matched))
+            .toList());
   }
 
   /**
    * Whether a field is a column of the topic or of a lookup table, and so has a name of its own.
    */
   boolean isColumn(int index) {
-    return field(index)
-        .computation()
-        .map(
-            c ->
-                c.formula() instanceof LookupColumnFormula
-                    || c.formula() instanceof FollowedCellFormula)
-        .orElse(true);
+    return (from != null && from.columns().containsValue(index))
+        || field(index)
+            .computation()
+            .map(
+                c ->
+                    c.formula() instanceof LookupColumnFormula
+                        || c.formula() instanceof FollowedCellFormula)
+            .orElse(true);
+  }
+
+  /** What the query calls a column. A UNION ALL may have renamed it. */
+  String nameOf(int index) {
+    return Stream.ofNullable(from)
+        .flatMap(relation -> relation.columns().entrySet().stream())
+        .filter(column -> column.getValue() == index)
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(field(index).name());
   }
 
   /** The declared field or joined column that a name refers to, or -1. */
@@ -102,9 +119,9 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
   }
 
   private int declared(String name) {
-    int index = schema.indexOf(name);
+    int index = schema.indexOf(name, from);
     return index < 0 && name.startsWith(table + ".")
-        ? schema.indexOf(name.substring(table.length() + 1))
+        ? schema.indexOf(name.substring(table.length() + 1), from)
         : index;
   }
 
@@ -133,6 +150,11 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
             SpellingSuggestions.hint(name, join.table().columnNames()));
       }
     }
+    if (find(name) < 0 && from != null) {
+      throw new SqlException(
+          "there is no column " + name + (table.isEmpty() ? "" : " in " + table),
+          SpellingSuggestions.hint(SqlParsing.unquote(name), List.copyOf(from.columns().keySet())));
+    }
     if (find(name) < 0) {
       throw new SqlException(schema.noSuchField(SqlParsing.unquote(name)));
     }
@@ -145,7 +167,8 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
    * @param needed passed by the events for which the query uses it
    */
   int fieldOf(Expression expression, Condition needed) {
-    return column(expression).orElseGet(() -> compute(SqlParsing.unwrap(expression), needed));
+    return column(expression)
+        .orElseGet(() -> schema.add(compiled(SqlParsing.unwrap(expression), needed)));
   }
 
   /** Whether an expression of one event is an integer, or a decimal that can be added exactly. */
@@ -172,7 +195,8 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
         .replaceAll(token -> Matcher.quoteReplacement(respell(token)));
   }
 
-  private int compute(Expression expression, Condition needed) {
+  /** The field that would hold an expression's value. */
+  Field compiled(Expression expression, Condition needed) {
     if (hasAggregate(expression)) {
       throw new SqlException(
           "`" + expression + "` has an aggregate where a value of one event is needed",
@@ -181,9 +205,8 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
     String text = expression.toString();
     String sql = forCalcite(expression);
     try {
-      return schema.add(
-          ScalarExpressionCompiler.compile(
-              text, sql, schema.uniquelyNamed(), needed, schema.rules()));
+      return ScalarExpressionCompiler.compile(
+          text, sql, schema.uniquelyNamed(), needed, schema.rules());
     } catch (ExpressionException e) {
       Matcher unknown = Pattern.compile("Column '(.*)' not found").matcher(e.getMessage());
       if (unknown.find()) {

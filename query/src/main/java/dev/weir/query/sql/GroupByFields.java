@@ -58,7 +58,7 @@ final class GroupByFields {
       fields.add(field);
     }
     boolean keepsName = item.getAlias() == null && scope.isColumn(field);
-    String name = keepsName ? scope.field(field).name() : nameOf(item, position);
+    String name = keepsName ? scope.nameOf(field) : nameOf(item, position);
     if (names.put(field, name) != null) {
       throw new SqlException("`" + item.getExpression() + "` is selected twice", "Remove one.");
     }
@@ -86,7 +86,10 @@ final class GroupByFields {
       String own = scope.field(field).name();
       String name = names.get(field);
       if (name == null) {
-        name = scope.isColumn(field) && !names.containsValue(own) ? own : "EXPR$" + unselected++;
+        name =
+            scope.isColumn(field) && !names.containsValue(scope.nameOf(field))
+                ? scope.nameOf(field)
+                : "EXPR$" + unselected++;
       }
       if (!taken.add(name)) {
         throw new SqlException("two columns are called " + name, "Rename one with AS.");

@@ -6,11 +6,15 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.job.RationalFactor;
+import dev.weir.core.job.SourceReach;
+import dev.weir.core.job.Sources;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.AnalyticExpression;
 import net.sf.jsqlparser.expression.AnalyticType;
@@ -165,12 +169,46 @@ final class MeasureTranslator {
     }
     Field summed = scope.field(field);
     checkSummable(summed);
+    Optional<Fraction> counted = asCount(field, filter, unit);
+    if (counted.isPresent()) {
+      return function.equals("SUM")
+          ? counted.get()
+          : counted.get().over(Fraction.of(Aggregate.count(filter)));
+    }
     if (summed.min() < 0) {
       scope.schema().add(new PositiveOrNegativePart(field, false).of(summed, needed));
       scope.schema().add(new PositiveOrNegativePart(field, true).of(summed, needed));
     }
     Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);
+  }
+
+  /**
+   * The sum of a field that is one constant in some sources and 0 in the rest, as a count of their
+   * events. A count needs no sample.
+   */
+  private Optional<Fraction> asCount(int field, Condition filter, RationalFactor unit) {
+    if (scope.from() == null) {
+      return Optional.empty();
+    }
+    Sources sources = scope.schema().sources();
+    SourceReach reach = new SourceReach(sources, scope.schema().fields());
+    Set<Long> amounts = new HashSet<>();
+    long adding = 0;
+    for (int source : scope.from().sources()) {
+      long amount = reach.numberIn(source, field).orElse(-1L);
+      if (amount != 0) {
+        amounts.add(amount);
+        adding |= 1L << source;
+      }
+    }
+    if (amounts.size() != 1 || amounts.iterator().next() < 0) {
+      return Optional.empty();
+    }
+    Aggregate count =
+        Aggregate.count(ConditionTranslator.all(List.of(sources.only(adding), filter)));
+    RationalFactor each = RationalFactor.of(BigDecimal.valueOf(amounts.iterator().next()));
+    return Optional.of(new Fraction(unit.times(each), List.of(count), List.of()));
   }
 
   private Fraction extreme(Aggregate extreme, RationalFactor unit) {

@@ -72,7 +72,8 @@ final class SqlParsing {
   static SqlException notOneSelect() {
     return new SqlException(
         "a query is one plain SELECT, with no UNION, INSERT or CREATE",
-        "Give each SELECT a name under `queries`.");
+        "Give each SELECT a name under `queries`. To add up several `sources`, write SELECT ... FROM"
+            + " (SELECT ... UNION ALL SELECT ...) GROUP BY ...");
   }
 
   static Expression expression(String text) {

@@ -1,14 +1,19 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.Condition;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.JobSource;
+import dev.weir.core.job.SourceChoice;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -30,6 +35,9 @@ public final class SqlTableSchema {
   private final JobFileRules rules;
   private String query = "";
 
+  /** Null if the job has one source. */
+  private SourceTables several;
+
   public SqlTableSchema(String topic, List<Field> declared) {
     this(topic, declared, List.of(), JobFileRules.CURRENT);
   }
@@ -41,6 +49,36 @@ public final class SqlTableSchema {
     this.topic = topic;
     this.declared = List.copyOf(declared);
     fields = new ArrayList<>(declared);
+  }
+
+  public SqlTableSchema(SourceTables sources, List<LookupTable> tables, JobFileRules rules) {
+    this(sources.names().get(0), sources.members(), tables, rules);
+    several = sources;
+  }
+
+  public Sources sources() {
+    return several == null ? Sources.ONE : new Sources(several.sources());
+  }
+
+  /** What a FROM clause may call the job's sources. */
+  List<String> sourceNames() {
+    return several == null ? List.of(topic) : several.names();
+  }
+
+  FieldResolver scopeOf(String source, String alias) {
+    return new FieldResolver(
+        this, alias, several == null ? null : several.relation(source), List.of());
+  }
+
+  /** The field that holds a column of a UNION ALL. */
+  int addChoice(Field column, SourceChoice choice, Condition needed) {
+    Set<JobSource.Value> picked = Set.copyOf(choice.bySource().values());
+    if (picked.size() == 1 && !picked.iterator().next().isConstant()) {
+      return picked.iterator().next().field();
+    }
+    return several
+        .memberFor(column, choice)
+        .orElseGet(() -> add(column.computedBy(new FieldComputation(choice, needed))));
   }
 
   /** Whether SQL gives a name a meaning of its own, so that no field can have it. */
@@ -63,7 +101,11 @@ public final class SqlTableSchema {
   /** The fields so far, under names that differ even where two tables share a column's name. */
   List<Field> uniquelyNamed() {
     return IntStream.range(0, fields.size())
-        .mapToObj(i -> i < declared.size() ? fields.get(i) : fields.get(i).named("#" + i))
+        .mapToObj(
+            i ->
+                i < declared.size() && several == null
+                    ? fields.get(i)
+                    : fields.get(i).named("#" + i))
         .toList();
   }
 
@@ -78,7 +120,10 @@ public final class SqlTableSchema {
   }
 
   /** The declared field with a name or else, as Flink reads a nested row, with that path; or -1. */
-  int indexOf(String name) {
+  int indexOf(String name, Relation from) {
+    if (from != null) {
+      return from.columns().getOrDefault(name, several.memberAt(name, from));
+    }
     int index = names().indexOf(name);
     return index >= 0 || !name.contains(".")
         ? index

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
@@ -20,6 +21,7 @@ import net.sf.jsqlparser.statement.select.OrderByElement;
 import net.sf.jsqlparser.statement.select.ParenthesedSelect;
 import net.sf.jsqlparser.statement.select.PlainSelect;
 import net.sf.jsqlparser.statement.select.SelectItem;
+import net.sf.jsqlparser.statement.select.SetOperationList;
 import net.sf.jsqlparser.statement.select.TableFunction;
 import net.sf.jsqlparser.statement.select.WithItem;
 
@@ -105,14 +107,22 @@ final class SubqueryFlattener {
     // A view is used once at most, and removing it keeps it from referring to itself.
     ParenthesedSelect subquery =
         source instanceof ParenthesedSelect own ? own : views.remove(nameOf(source));
-    if (subquery == null && nameOf(source).equals(schema.topic())) {
-      FieldResolver scope = LookupJoin.joinAll(new FieldResolver(schema, alias), joins);
+    if (subquery == null && schema.sourceNames().contains(nameOf(source))) {
+      FieldResolver scope = LookupJoin.joinAll(schema.scopeOf(nameOf(source), alias), joins);
       return new FlatSelect(scope, List.of(new SelectItem<>(new AllColumns())));
+    }
+    if (subquery == null && schema.sources().areSeveral()) {
+      throw new SqlException(
+          "a query reads one of the job's sources, or several with UNION ALL",
+          "Write FROM and one of " + String.join(", ", schema.sourceNames()) + ".");
     }
     if (subquery == null) {
       throw new SqlException(
           "a query reads the job's topic, and no other table or sample",
           "Write FROM \"" + schema.topic() + "\".");
+    }
+    if (subquery.getSelect() instanceof SetOperationList union && schema.sources().areSeveral()) {
+      return UnionAll.of(schema, branchesOf(union, subquery), alias, joins);
     }
     if (!joins.isEmpty()) {
       throw new SqlException(
@@ -126,6 +136,26 @@ final class SubqueryFlattener {
       throw SqlParsing.notOneSelect();
     }
     return flatten(select);
+  }
+
+  private List<FlatSelect> branchesOf(SetOperationList union, ParenthesedSelect within) {
+    String alias = within.getAlias() == null ? "" : within.getAlias().toString();
+    String plain =
+        union.getSelects().stream()
+            .map(Object::toString)
+            .collect(Collectors.joining(" UNION ALL "));
+    if (!within.toString().equals("(" + plain + ")" + alias)) {
+      throw new SqlException(
+          "sources are combined with UNION ALL alone, which keeps every event",
+          "Write UNION ALL, and put any other clause in the SELECT around it.");
+    }
+    return union.getSelects().stream()
+        .map(
+            branch ->
+                branch instanceof PlainSelect select
+                    ? flatten(select)
+                    : rowsOf(branch, "", List.of()))
+        .toList();
   }
 
   private static void checkNesting(PlainSelect outer, FlatSelect inner, boolean addsWindow) {

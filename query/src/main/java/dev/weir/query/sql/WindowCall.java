@@ -239,4 +239,10 @@ record WindowCall(WindowSpec windows, Expression time) {
       }
     }
   }
+
+  /** Whether an expression is a name for the log's clock or the record's, if no field has it. */
+  static boolean isClock(Expression expression) {
+    String name = SqlParsing.unquote(expression.toString()).toLowerCase(Locale.ROOT);
+    return LOG_CLOCK.contains(name) || RECORD_CLOCK.contains(name);
+  }
 }

@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Consecutive offsets that the log acknowledged, and a checksum of what was sent to them. In a file
- * each is a line of six numbers.
+ * each is a line of six numbers, and of its source unless that is the first.
  *
  * @param end one past the last offset
  * @param checksum the {@link #fold} of each record's {@link #digest} in turn, from 0
@@ -17,7 +17,17 @@ import java.util.zip.CRC32C;
  * @param heardMs when the producer had the acknowledgement, by its own clock
  */
 public record AckedRange(
-    int partition, long start, long end, long checksum, long stampMs, long heardMs) {
+    int partition, long start, long end, long checksum, long stampMs, long heardMs, int source) {
+
+  /** Of a job's first source. */
+  public AckedRange(
+      int partition, long start, long end, long checksum, long stampMs, long heardMs) {
+    this(partition, start, end, checksum, stampMs, heardMs, 0);
+  }
+
+  AckedRange ofSource(int number) {
+    return new AckedRange(partition, start, end, checksum, stampMs, heardMs, number);
+  }
 
   /** What Kafka reports if the topic keeps its producers' stamps. */
   public static final long NO_STAMP = -1;
@@ -54,7 +64,18 @@ public record AckedRange(
   }
 
   String line() {
-    return partition + " " + start + " " + end + " " + checksum + " " + stampMs + " " + heardMs
+    return partition
+        + " "
+        + start
+        + " "
+        + end
+        + " "
+        + checksum
+        + " "
+        + stampMs
+        + " "
+        + heardMs
+        + (source == 0 ? "" : " " + source)
         + "\n";
   }
 
@@ -66,6 +87,7 @@ public record AckedRange(
         Long.parseLong(numbers[2]),
         Long.parseLong(numbers[3]),
         Long.parseLong(numbers[4]),
-        Long.parseLong(numbers[5]));
+        Long.parseLong(numbers[5]),
+        numbers.length > 6 ? Integer.parseInt(numbers[6]) : 0);
   }
 }

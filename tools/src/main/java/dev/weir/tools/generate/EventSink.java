@@ -1,5 +1,6 @@
 package dev.weir.tools.generate;
 
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.util.List;
 
 /**
@@ -13,6 +14,11 @@ interface EventSink extends AutoCloseable {
   void connect();
 
   void send(int partition, byte[] key, byte[] value);
+
+  /** The same to wherever the event belongs. */
+  default void send(GeneratedAdEvent event, byte[] key, byte[] value) {
+    send(event.partition(), key, value);
+  }
 
   /** Sends whatever has lingered long enough, and then waits for up to {@code waitMs}. */
   void idle(long waitMs);

@@ -35,6 +35,7 @@ public final class GenerateCommand implements Callable<Integer> {
 
   private static final long WINDOW_MS = 10_000;
   private static final long STOP_PATIENCE_SECONDS = 5;
+  private static final int IMPRESSION_PARTITIONS_PER_CLICKS = 20;
 
   @Spec private CommandSpec spec;
   @Mixin private KafkaOptions kafkaOptions;
@@ -44,6 +45,12 @@ public final class GenerateCommand implements Callable<Integer> {
       names = "--topic",
       description = "Created if absent. Default: the example's, such as impressions.")
   private String chosenTopic;
+
+  @Option(
+      names = "--clicks-topic",
+      paramLabel = "NAME",
+      description = "For --example pacing-sources. Created if absent. Default: clicks.")
+  private String clicksTopic = "clicks";
 
   @Option(
       names = "--example",
@@ -127,7 +134,8 @@ public final class GenerateCommand implements Callable<Integer> {
             threads == null ? Generator.threadsFor(traffic, part) : positive("--threads", threads),
             millis(positive("--max-lag", maxLag)),
             stock,
-            Optional.ofNullable(acks));
+            Optional.ofNullable(acks),
+            clicks(kafka, partitions));
 
     CompletableFuture<Void> finished = new CompletableFuture<>();
     try (Generator generator = new Generator(kafka, options)) {
@@ -137,6 +145,16 @@ public final class GenerateCommand implements Callable<Integer> {
       finished.complete(null);
     }
     return 0;
+  }
+
+  private Optional<Generator.Clicks> clicks(KafkaSettings kafka, int ofImpressions)
+      throws InterruptedException {
+    if (example != ExampleJob.PACING_SOURCES) {
+      return Optional.empty();
+    }
+    int wanted = Math.max(2, ofImpressions / IMPRESSION_PARTITIONS_PER_CLICKS);
+    var spec = new InputTopicSpec(clicksTopic, wanted, millis(retention), retentionMb << 20);
+    return Optional.of(new Generator.Clicks(clicksTopic, spec.ensure(kafka)));
   }
 
   /** On a signal, gives the events that were sent a moment to be acknowledged and recorded. */

@@ -45,7 +45,35 @@ public final class Generator implements AutoCloseable {
       int threads,
       long maxLagMs,
       boolean stock,
-      Optional<Path> acks) {}
+      Optional<Path> acks,
+      Optional<Clicks> clicks) {
+    /** With all events in one topic. */
+    public Options(
+        String topic,
+        ExampleJob example,
+        Traffic traffic,
+        long durationMs,
+        WorkShare part,
+        int threads,
+        long maxLagMs,
+        boolean stock,
+        Optional<Path> acks) {
+      this(
+          topic,
+          example,
+          traffic,
+          durationMs,
+          part,
+          threads,
+          maxLagMs,
+          stock,
+          acks,
+          Optional.empty());
+    }
+  }
+
+  /** The topic that takes the clicks. */
+  public record Clicks(String topic, int partitions) {}
 
   /**
    * A change in the rate: {@code start}, {@code burst_start} or {@code burst_end}.
@@ -143,6 +171,16 @@ public final class Generator implements AutoCloseable {
   }
 
   private EventSink sink(KafkaSettings kafka) {
+    EventSink first = sink(kafka, options.topic(), options.traffic().load().partitions());
+    return options
+        .clicks()
+        .<EventSink>map(
+            to ->
+                new TwoTopicSink(first, sink(kafka, to.topic(), to.partitions()), to.partitions()))
+        .orElse(first);
+  }
+
+  private EventSink sink(KafkaSettings kafka, String topic, int partitions) {
     Map<String, Object> settings = producerSettings(kafka);
     boolean transactional = options.traffic().has(Scenario.TRANSACTIONAL);
     boolean keepsReceipts = options.acks().isPresent();
@@ -150,11 +188,9 @@ public final class Generator implements AutoCloseable {
       settings.put("transactional.id", "weir-generate-" + UUID.randomUUID());
     }
     if (transactional || options.stock()) {
-      return new ProducerSink(
-          kafka.producer(settings), options.topic(), transactional, keepsReceipts);
+      return new ProducerSink(kafka.producer(settings), topic, transactional, keepsReceipts);
     }
-    int partitions = options.traffic().load().partitions();
-    return new BatchProducerSink(settings, options.topic(), partitions, keepsReceipts);
+    return new BatchProducerSink(settings, topic, partitions, keepsReceipts);
   }
 
   private Map<String, Object> producerSettings(KafkaSettings kafka) {

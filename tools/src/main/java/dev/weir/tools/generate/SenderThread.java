@@ -96,7 +96,7 @@ final class SenderThread {
     long to = share.end(processFrom, processTo);
     for (long number = from; number < to; number++) {
       traffic.describe(number, timeMs, event);
-      sink.send(event.partition(), writer.key(event), writer.value(event));
+      sink.send(event, writer.key(event), writer.value(event));
     }
     return to - from;
   }

@@ -102,8 +102,7 @@ public final class TrafficOptions {
 
   /** The traffic for a load, which may differ from {@link #load()} if the topic already exists. */
   public Traffic traffic(BaseLoad load, ExampleJob example) {
-    Set<Scenario> all =
-        EnumSet.of(example == ExampleJob.PACING ? keying.scenario : Scenario.NO_KEYS);
+    Set<Scenario> all = EnumSet.of(example.isPacing() ? keying.scenario : Scenario.NO_KEYS);
     all.addAll(scenarios);
     return new Traffic(load, bursts(all), all, seed);
   }

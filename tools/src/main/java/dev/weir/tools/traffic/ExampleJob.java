@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The jobs in {@code examples/} that the generator has events for. */
 public enum ExampleJob {
   PACING("impressions"),
+  PACING_SOURCES("impressions"),
   YAHOO("ad_events"),
   ACCESS_LOG("access_log");
 
@@ -19,10 +20,14 @@ public enum ExampleJob {
     return topic;
   }
 
+  public boolean isPacing() {
+    return this == PACING || this == PACING_SOURCES;
+  }
+
   /** Only the pacing job's records have keys, and heed the scenarios that shape an event. */
   public TrafficRecordEncoder writer(Traffic traffic) {
     return switch (this) {
-      case PACING -> new EventWriter(traffic);
+      case PACING, PACING_SOURCES -> new EventWriter(traffic);
       case YAHOO -> new YahooEventWriter();
       case ACCESS_LOG -> new AccessLogWriter();
     };

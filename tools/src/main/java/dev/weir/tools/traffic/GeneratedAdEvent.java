@@ -108,4 +108,13 @@ public final class GeneratedAdEvent {
   public MisleadingEncoding disguise() {
     return disguise;
   }
+
+  public boolean isClick() {
+    return click;
+  }
+
+  /** One of so many partitions, whatever its key, and always the same for the same seed. */
+  public int anyOf(int partitions) {
+    return Math.floorMod(noise, partitions);
+  }
 }

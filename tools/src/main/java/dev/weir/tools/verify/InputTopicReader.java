@@ -48,8 +48,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 
 /**
- * A job's input topic, read in full with stock consumers. Each reads one partition for one run of
- * windows, so that a few partitions, or a hot one, still keep every thread busy.
+ * One of a job's input topics, read in full with stock consumers. Each reads one partition for one
+ * run of windows, so that a few partitions, or a hot one, still keep every thread busy.
  */
 final class InputTopicReader {
 
@@ -83,22 +83,26 @@ final class InputTopicReader {
 
   private final KafkaSettings kafka;
   private final Job job;
+  private final int source;
+  private final String topic;
   private final boolean byArrival;
   private final List<TopicPartition> partitions;
 
-  InputTopicReader(KafkaSettings kafka, Job job, boolean byArrival) {
+  InputTopicReader(KafkaSettings kafka, Job job, int source, boolean byArrival) {
+    this.source = source;
+    topic = job.topics().get(source);
     this.byArrival = byArrival;
     this.kafka = kafka;
     this.job = job;
     try (var consumer = kafka.consumer(BULK_READ)) {
       partitions =
-          IntStream.range(0, consumer.partitionsFor(job.topic()).size())
-              .mapToObj(partition -> new TopicPartition(job.topic(), partition))
+          IntStream.range(0, consumer.partitionsFor(topic).size())
+              .mapToObj(partition -> new TopicPartition(topic, partition))
               .toList();
     }
     if (partitions.isEmpty()) {
       throw new SetupException(
-          "There is no input topic '" + job.topic() + "'. Check --bootstrap and --job.");
+          "There is no input topic '" + topic + "'. Check --bootstrap and --job.");
     }
   }
 
@@ -127,7 +131,8 @@ final class InputTopicReader {
       return Optional.empty();
     }
     RecordedCuts cuts = new RecordedCuts();
-    TopicPartition only = new TopicPartition(new TopicNames(job.namespace()).cuts(), 0);
+    TopicPartition only =
+        new TopicPartition(new TopicNames(job.namespace()).ofSource(source).cuts(), 0);
     try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
       consumer.assign(List.of(only));
       long end = consumer.endOffsets(List.of(only)).get(only);
@@ -182,7 +187,7 @@ final class InputTopicReader {
               part,
               acked.stream().flatMap(range -> cuts.get().placed(range).stream()).toList());
     } catch (ExecutionException e) {
-      throw new IllegalStateException("cannot read " + job.topic(), e.getCause());
+      throw new IllegalStateException("cannot read " + topic, e.getCause());
     } finally {
       pool.shutdownNow();
       ticker.shutdownNow();
@@ -290,7 +295,8 @@ final class InputTopicReader {
       long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
       long start = task.start() > logStart ? task.start() - 1 : task.start();
       PartitionCensusBuilder census =
-          new PartitionCensusBuilder(job, partition.partition(), task.span(), start, task.acked());
+          new PartitionCensusBuilder(
+              job, source, partition.partition(), task.span(), start, task.acked());
       Optional.ofNullable(expired.get(partition.partition()))
           .ifPresent(expiry -> census.olderThan(expiry.end(), expiry.byMs()));
       if (start == task.start()) {
@@ -366,7 +372,7 @@ final class InputTopicReader {
     } catch (ExecutionException e) {
       throw new SetupException(
           "Cannot list the offsets of %s (%s). Check that every partition has a leader."
-              .formatted(job.topic(), e.getCause().getMessage()),
+              .formatted(topic, e.getCause().getMessage()),
           e);
     }
   }

@@ -19,6 +19,7 @@ import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.audit.LateCutFlagAudit;
 import dev.weir.tools.verify.audit.RecountCommandAudit;
 import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.RecordedCuts;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,7 +97,7 @@ public final class Verifier {
   private final Optional<JobVersionUnderAudit> version;
   private final Optional<JobManifest> manifest;
   private final Job job;
-  private final InputTopicReader input;
+  private final JobInputReader input;
   private final LateCutFlagAudit cutMarks;
 
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
@@ -116,7 +117,7 @@ public final class Verifier {
     manifest = version.map(JobVersionUnderAudit::manifest);
     job = version.map(JobVersionUnderAudit::job).orElse(given);
     cutMarks = new LateCutFlagAudit(!job.rules().isBeforeFormat4());
-    input = new InputTopicReader(kafka, job, manifest.filter(JobManifest::byArrival).isPresent());
+    input = new JobInputReader(kafka, job, manifest);
   }
 
   /** One for each version of the job that has held during the time to verify, oldest first. */
@@ -201,7 +202,10 @@ public final class Verifier {
               isChartered()
                   ? withRecounts(audit, totals, census, owed)
                   : audit.report(census, owed);
-          return input.readCuts().map(cuts -> cutMarks.addTo(report, cuts)).orElse(report);
+          for (RecordedCuts cuts : input.commonCuts()) {
+            report = cutMarks.addTo(report, cuts);
+          }
+          return report;
         }
         Thread.sleep(RETRY_MS);
       }
@@ -315,7 +319,7 @@ public final class Verifier {
     if (read.size() != partitions || read.stream().distinct().count() != partitions) {
       throw new SetupException(
           "The saved parts do not cover the %d partitions of %s once each. Give --merge one file for every part."
-              .formatted(partitions, job.topic()));
+              .formatted(partitions, String.join(" and ", job.topics())));
     }
     return parts.stream().reduce(InputCensus::merge).orElseThrow();
   }

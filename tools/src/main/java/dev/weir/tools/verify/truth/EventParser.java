@@ -11,7 +11,9 @@ import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobSource;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.SourceJobs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Header;
 
 /** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
@@ -54,6 +57,11 @@ public final class EventParser {
   private final int members;
   private final FieldFormula[] formulas;
   private long paneMs = Long.MIN_VALUE;
+
+  // Null unless the job has several sources: one of them, and a parser of its own fields.
+  private final JobSource source;
+  private final EventParser ofSource;
+
   private final Map<String, BitSet> readByQuery = new HashMap<>();
 
   /** Null for JSON. */
@@ -75,6 +83,13 @@ public final class EventParser {
   }
 
   public EventParser(Job job) {
+    this(job, 0);
+  }
+
+  /** For the records of one of a job's sources. */
+  public EventParser(Job job, int number) {
+    source = job.sources().areSeveral() ? job.sources().list().get(number) : null;
+    ofSource = source == null ? null : new EventParser(SourceJobs.of(job, number));
     this.job = job;
     members = job.members().size();
     formulas = new FieldFormula[job.fields().size()];
@@ -87,7 +102,7 @@ public final class EventParser {
       slots.put(slot, EventTimeSlotFormula.of(job.fields().get(slot)).orElseThrow().timeField());
     }
     binary =
-        job.encoding().equals(Encoding.JSON)
+        source != null || job.encoding().equals(Encoding.JSON)
             ? null
             : new BinaryEventParser(job.encoding(), !job.rules().isBeforeFormat4());
     for (int field = 0; field < members; field++) {
@@ -142,19 +157,14 @@ public final class EventParser {
     if (value == null && !job.rules().isBeforeFormat4()) {
       return ParsedEvent.TOMBSTONE;
     }
-    Object[] fromKey = readKey(key);
+    Object[] fromKey = source == null ? readKey(key) : stratumOfKey(key);
     BitSet bad = new BitSet();
-    Object[] fields = binary == null ? readValue(value, bad) : readBinary(value, bad);
+    Object[] fields =
+        source == null
+            ? readMembers(value, headers, bad)
+            : readThroughSource(key, value, headers, bad);
     if (fields == null) {
       return byQuery(query -> invalid(query, fromKey));
-    }
-    for (int i = 0; i < members; i++) {
-      if (job.fields().get(i).isInHeader()) {
-        readHeader(i, headers, fields, bad);
-      }
-      if (fields[i] == null && !job.fields().get(i).optional()) {
-        bad.set(i);
-      }
     }
     SqlEvaluator.compute(job, members, formulas, fields, fromKey, bad);
     setSlots.accept(fields);
@@ -162,6 +172,52 @@ public final class EventParser {
     return bad.isEmpty()
         ? whole
         : byQuery(query -> isSpoilt(query, bad, whole) ? invalid(query, fromKey) : whole);
+  }
+
+  /** Null if the value is not well formed. */
+  private Object[] readMembers(byte[] value, List<Header> headers, BitSet bad) {
+    Object[] fields = binary == null ? readValue(value, bad) : readBinary(value, bad);
+    for (int i = 0; fields != null && i < members; i++) {
+      if (job.fields().get(i).isInHeader()) {
+        readHeader(i, headers, fields, bad);
+      }
+      if (fields[i] == null && !job.fields().get(i).optional()) {
+        bad.set(i);
+      }
+    }
+    return fields;
+  }
+
+  private Object[] readThroughSource(byte[] key, byte[] value, List<Header> headers, BitSet bad) {
+    BitSet ownBad = new BitSet();
+    Object[] own = ofSource.readMembers(value, headers, ownBad);
+    if (own == null) {
+      return null;
+    }
+    Object[] ownKey = source.keyGivesAll(job.keyFields()) ? null : ofSource.readKey(key);
+    if (ownKey != null) {
+      source.key().forEach(field -> own[field] = ownKey[field]);
+    }
+    for (int member = 0; member < members; member++) {
+      JobSource.Value column = source.columns().get(member);
+      bad.set(member, !column.isConstant() && ownBad.get(column.field()));
+    }
+    return columns(IntStream.range(0, members).boxed().toList(), own);
+  }
+
+  private Object[] stratumOfKey(byte[] key) {
+    Object[] own = source.keyGivesAll(job.keyFields()) ? ofSource.readKey(key) : null;
+    return own == null ? null : columns(job.keyFields(), own);
+  }
+
+  /** Some of the job's members, given a source's own fields. */
+  private Object[] columns(List<Integer> wanted, Object[] own) {
+    Object[] fields = new Object[job.fields().size()];
+    for (int member : wanted) {
+      JobSource.Value column = source.columns().get(member);
+      fields[member] = column.isConstant() ? column.constant() : own[column.field()];
+    }
+    return fields;
   }
 
   private void readHeader(int index, List<Header> headers, Object[] fields, BitSet illegal) {

@@ -1,6 +1,8 @@
 package dev.weir.tools.verify.truth;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Sources;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Everything that a full read of some partitions found. It can be saved as JSON, and those of
@@ -24,6 +27,8 @@ public record InputCensus(
     long intactFromMs,
     NavigableMap<Long, WindowTruth> windows,
     AckOutcomeCounts acks) {
+
+  private static final int PARTITIONS_OF_A_SOURCE = 1_000_000;
 
   /** For a caller that knows the truth without reading a log. */
   public static InputCensus of(WindowRange span, NavigableMap<Long, WindowTruth> windows) {
@@ -62,6 +67,18 @@ public record InputCensus(
   /** The same, with more acknowledged events to account for. */
   public InputCensus plus(AckOutcomeCounts more) {
     return new InputCensus(partitions, span, intactFromMs, windows, acks.plus(more));
+  }
+
+  /** The same as the census of one of a job's sources. It takes over the windows. */
+  public InputCensus ofSource(Job job, int source) {
+    job.queries().stream()
+        .filter(query -> !Sources.has(job.sourcesOf(query), source))
+        .forEach(query -> windows.values().forEach(window -> window.hideFrom(query)));
+    Set<Integer> apart =
+        partitions.stream()
+            .map(p -> source * PARTITIONS_OF_A_SOURCE + p)
+            .collect(Collectors.toSet());
+    return new InputCensus(apart, span, intactFromMs, windows, acks);
   }
 
   /** Both together. It takes over their windows, so neither may be used again. */

@@ -42,10 +42,16 @@ public final class PartitionCensusBuilder {
   /** The caller starts at {@code offset}, which is no later than the first of the span or acks. */
   public PartitionCensusBuilder(
       Job job, int partition, WindowRange span, long offset, List<AckedRange> acked) {
+    this(job, 0, partition, span, offset, acked);
+  }
+
+  /** The same for a partition of one of the job's sources. */
+  public PartitionCensusBuilder(
+      Job job, int source, int partition, WindowRange span, long offset, List<AckedRange> acked) {
     this.job = job;
     this.partition = partition;
     this.span = span;
-    this.parser = new EventParser(job);
+    this.parser = new EventParser(job, source);
     this.acks = new AckCheck(acked);
     this.nextOffset = offset;
     this.intactFromMs = span.fromMs();

@@ -84,6 +84,7 @@ public final class QueryTruth {
     panes(new WindowRange(schedule.windows().startOf(endMs), endMs))
         .values()
         .forEach(counts::addCounts);
+    counts.keepOnlyThoseOf(query);
     if (panes(arrivals(endMs)).values().stream().anyMatch(WindowTruth::mayHoldUnplaced)) {
       counts.noteUnplaced();
     }

@@ -32,6 +32,10 @@ public final class WindowTruth {
   // The events that are invalid alike for all queries, and those for which queries differ.
   private long invalid;
   private final Map<String, Long> invalidByQuery = new HashMap<>();
+
+  /** By query, the events of sources that it does not read. */
+  private final Map<String, Long> foreignByQuery = new HashMap<>();
+
   private long otherOffsets;
   private long acknowledged;
   private boolean mayHoldUnplaced;
@@ -95,9 +99,23 @@ public final class WindowTruth {
     events += other.events;
     invalid += other.invalid;
     other.invalidByQuery.forEach((query, more) -> invalidByQuery.merge(query, more, Long::sum));
+    other.foreignByQuery.forEach((query, more) -> foreignByQuery.merge(query, more, Long::sum));
     otherOffsets += other.otherOffsets;
     acknowledged += other.acknowledged;
     mayHoldUnplaced |= other.mayHoldUnplaced;
+  }
+
+  /** Notes that all its events are of a source which a query does not read. */
+  void hideFrom(Query query) {
+    foreignByQuery.put(query.name(), events);
+    invalidByQuery.put(query.name(), -invalid);
+  }
+
+  /** Takes from its counts the events that a query does not read. */
+  void keepOnlyThoseOf(Query query) {
+    long foreign = foreignByQuery.getOrDefault(query.name(), 0L);
+    events -= foreign;
+    acknowledged = foreignByQuery.containsKey(query.name()) ? 0 : acknowledged;
   }
 
   /** The committed records, valid or not. */
@@ -168,6 +186,7 @@ public final class WindowTruth {
       long events,
       long invalid,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> invalidByQuery,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> foreignByQuery,
       long otherOffsets,
       long acknowledged,
       boolean mayHoldUnplaced,
@@ -186,6 +205,7 @@ public final class WindowTruth {
         events,
         invalid,
         invalidByQuery,
+        foreignByQuery,
         otherOffsets,
         acknowledged,
         mayHoldUnplaced,
@@ -199,6 +219,7 @@ public final class WindowTruth {
     truth.events = saved.events();
     truth.invalid = saved.invalid();
     truth.invalidByQuery.putAll(saved.invalidByQuery());
+    truth.foreignByQuery.putAll(saved.foreignByQuery());
     truth.otherOffsets = saved.otherOffsets();
     truth.acknowledged = saved.acknowledged();
     truth.mayHoldUnplaced = saved.mayHoldUnplaced();

@@ -1,0 +1,129 @@
+package dev.weir.core.job;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The topics of a job that reads several. Such a job has one kind of event, whose members are all
+ * that its queries take from any source. The first, {@link #FIELD}, is the number of the event's
+ * source, and begins every stratum's name. So a query over some sources is a query with a condition
+ * on strata, and needs no stage of its own.
+ *
+ * <p>A set of sources is a {@code long} with a bit for each.
+ */
+public final class Sources {
+  /** Of a job with one topic. */
+  public static final Sources ONE = new Sources(List.of());
+
+  public static final int FIELD = 0;
+
+  /** So that a source's number is one digit or two. */
+  public static final int MOST = 32;
+
+  public static final long ALL = -1;
+
+  /** The source of a partition whose topic only a later version of the job reads. */
+  public static final int NONE = -1;
+
+  /** What the partition numbers of a running job stand for. For any thread. */
+  public interface Numbering {
+    /** Empty while the job has only ever had one topic. */
+    Optional<String> topicOf(int partition);
+
+    /** The start of the first window that has the partition's topic, unless all have it. */
+    OptionalLong joinedMs(int partition);
+  }
+
+  private final List<JobSource> list;
+
+  /** Null for a job that is only a file. It is no part of what the job means. */
+  private final Numbering numbering;
+
+  public Sources(List<JobSource> list) {
+    this(List.copyOf(list), null);
+  }
+
+  private Sources(List<JobSource> list, Numbering numbering) {
+    this.list = list;
+    this.numbering = numbering;
+  }
+
+  public Sources numberedBy(Numbering running) {
+    return new Sources(list, running);
+  }
+
+  /** Empty for a job with one topic. */
+  public List<JobSource> list() {
+    return list;
+  }
+
+  public boolean areSeveral() {
+    return !list.isEmpty();
+  }
+
+  public int count() {
+    return Math.max(1, list.size());
+  }
+
+  public static boolean has(long set, int source) {
+    return set == ALL || (source != NONE && (set >> source & 1) != 0);
+  }
+
+  /** The set of the sources that pass a test. */
+  public long where(IntPredicate test) {
+    long set = IntStream.range(0, count()).filter(test).mapToLong(source -> 1L << source).sum();
+    return Long.bitCount(set) == count() ? ALL : set;
+  }
+
+  /** Passed by the events of some sources. */
+  public Condition only(long set) {
+    List<Condition> each =
+        IntStream.range(0, count())
+            .filter(source -> has(set, source))
+            .<Condition>mapToObj(source -> new Condition.Between(FIELD, source, source, false))
+            .toList();
+    if (each.size() == count()) {
+      return Condition.ALWAYS;
+    }
+    return each.size() == 1 ? each.get(0) : new Condition.Any(each);
+  }
+
+  /** The set that holds only a stratum's source. */
+  public long of(Stratum stratum) {
+    byte[] name = stratum.name();
+    if (list.isEmpty() || stratum.equals(Stratum.OVERFLOW)) {
+      return ALL;
+    }
+    return 1L << (name[1] < 0 ? name[0] - '0' : 10 * (name[0] - '0') + name[1] - '0');
+  }
+
+  Optional<String> topicOf(int partition) {
+    return numbering == null ? Optional.empty() : numbering.topicOf(partition);
+  }
+
+  /**
+   * Whether a partition's topic was not read before a window. What it held by then is in no window,
+   * unlike the first events of a partition that was added to a topic.
+   */
+  public boolean isNewAt(int partition, long windowMs) {
+    return numbering != null && windowMs <= numbering.joinedMs(partition).orElse(Long.MIN_VALUE);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Sources that && list.equals(that.list);
+  }
+
+  @Override
+  public int hashCode() {
+    return list.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return list.toString();
+  }
+}

@@ -1,0 +1,196 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.JobManifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs that read several topics, on real processes. */
+class SourcesIT {
+  private static final String SPEND =
+      """
+        spend:
+          deadline: 2s
+          sql: >
+            SELECT campaign_id, SUM(cost_micros) AS spent FROM wins
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign_id
+      """;
+
+  private static final String CLICK = "{\"campaign_id\":\"c%d\",\"region\":\"eu\"}";
+
+  @TempDir private Path folder;
+  private final String clicks = "clicks-" + UUID.randomUUID();
+  private final Admin admin = SharedKafka.get().settings().admin();
+  private final KafkaProducer<String, String> producer =
+      Impressions.producer(Map.of("metadata.max.age.ms", 500));
+  private long spent;
+  private long clicked;
+
+  @AfterEach
+  void close() {
+    producer.close();
+    admin.close();
+  }
+
+  @Test
+  void topicsOfTwoKindsGrowAndAreReplayedRecountedAndBilled() throws Exception {
+    try (Site site = new Site(folder, "10s", example())) {
+      site.createInput(2, "LogAppendTime");
+      createClicks(1, "CreateTime");
+      site.startNode();
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      send(site, 2, 1);
+      admin
+          .createPartitions(
+              Map.of(
+                  clicks, NewPartitions.increaseTo(3), site.input(), NewPartitions.increaseTo(3)))
+          .all()
+          .get();
+      send(site, 3, 3);
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+      site.awaitWindowsPast(toMs);
+
+      List<RawResultRecord> results = site.results(site.topics().results());
+      assertThat(results)
+          .extracting(SourcesIT::asCut)
+          .allMatch(record -> record.get("reasons").isEmpty());
+      assertThat(Impressions.total(results, "spend")).isEqualTo(spent);
+      assertThat(Impressions.total(results, "spent")).isEqualTo(spent);
+      assertThat(Impressions.total(results, "clicks")).isEqualTo(clicked);
+      site.verify();
+      site.run("replay", "--into", clicks + "-again", "--to", toMs);
+      assertThat(before(toMs, site.results(clicks + "-again"))).isEqualTo(before(toMs, results));
+      for (String command : List.of("recount", "bill")) {
+        assertThat(site.run(command, "--query", "pacing", "--from", fromMs, "--to", toMs))
+            .contains("\"c0\",\"eu\",%d,120,120,1".formatted(120 * 7));
+      }
+      assertThat(site.run("doctor")).contains(clicks + ": ", site.input() + ": ");
+      assertThat(site.run("status")).contains(clicks);
+      assertThat(Site.succeed(site.start("check", "--job", folder.resolve("job.yaml"))))
+          .contains("events of " + clicks, "It rests on clicks.");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LogAppendTime", "CreateTime"})
+  void aSourceIsAddedToARunningJobAndItsLossFlagsOnlyWhatItFeeds(String stamps) throws Exception {
+    String alone = example().replaceFirst("(?s)  clicks:\n.*", "queries:\n" + SPEND);
+    try (Site site = new Site(folder, "4s", alone)) {
+      site.createInput(2, stamps);
+      createClicks(2, "CreateTime");
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      send(site, 2, 2); // These clicks come before the job reads their topic.
+
+      String both =
+          example()
+              .replace("topic: impressions", "topic: " + site.input())
+              .replace("'10' SECOND", "'2' SECOND")
+              .replace("deadline: 2s", "deadline: 4s")
+              .concat("namespace: " + site.topics().namespace());
+      Site.succeed(site.start("apply", "--job", site.write("both.yaml", both)));
+      long addedMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
+      site.awaitWindowsPast(addedMs);
+      send(site, 2, 2);
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+      site.awaitWindowsPast(toMs);
+      // A slow machine may have left some to the recount.
+      assertThat(site.run("recount", "--query", "pacing", "--from", addedMs, "--to", toMs))
+          .contains("\"c0\",\"eu\",%d,60,60,1".formatted(60 * 7));
+      site.verify();
+
+      admin.deleteTopics(List.of(clicks)).all().get();
+      long lostMs = System.currentTimeMillis();
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofMillis(500))
+          .until(
+              () -> {
+                send(site, 2, 0);
+                return site.results(site.topics().results()).stream()
+                    .filter(row -> row.isRow() && row.json().get("window_start").asLong() > lostMs)
+                    .collect(Collectors.groupingBy(row -> row.json().get("window_start")))
+                    .values()
+                    .stream()
+                    .anyMatch(SourcesIT::lacksOnlyClicks);
+              });
+      assertThat(site.run("recount", "--query", "spend", "--from", addedMs, "--to", toMs))
+          .contains("\"c0\",%d".formatted(60 * 7));
+    }
+  }
+
+  private static boolean lacksOnlyClicks(List<RawResultRecord> rows) {
+    return rows.stream()
+        .map(RawResultRecord::json)
+        .allMatch(
+            row ->
+                row.get("query").asText().equals("spend")
+                    ? !row.get("degraded").asBoolean()
+                    : row.get("reasons").toString().contains("missing_input")
+                        && row.at("/measures/clicks/high").isNull()
+                        && row.at("/measures/spend/high").equals(row.at("/measures/spend/low")));
+  }
+
+  private static JsonNode asCut(RawResultRecord record) {
+    return record.json().has("as_cut") ? record.json().get("as_cut") : record.json();
+  }
+
+  private static Set<JsonNode> before(long timeMs, List<RawResultRecord> records) {
+    return records.stream()
+        .map(RawResultRecord::json)
+        .filter(json -> json.get("window_end").asLong() <= timeMs)
+        .collect(Collectors.toSet());
+  }
+
+  private String example() throws IOException {
+    return Files.readString(InstallDirectory.path().resolve("examples/pacing-sources.yaml"))
+            .replace("topic: clicks", "topic: " + clicks)
+        + SPEND;
+  }
+
+  private void createClicks(int partitions, String stamps) throws Exception {
+    var topic =
+        new NewTopic(clicks, partitions, (short) 1)
+            .configs(Map.of("message.timestamp.type", stamps));
+    admin.createTopics(List.of(topic)).all().get();
+  }
+
+  /** Sixty events of each of five campaigns to each topic. Half of the impressions have keys. */
+  private void send(Site site, int winPartitions, int clickPartitions) {
+    for (int i = 0; i < 300; i++) {
+      String win = CLICK.formatted(i % 5).replace("}", ",\"cost_micros\":7}");
+      String key = i % 2 == 0 ? "c" + i % 5 + "|eu" : null;
+      var unused = producer.send(new ProducerRecord<>(site.input(), i % winPartitions, key, win));
+      spent += 7;
+      if (clickPartitions > 0) {
+        unused =
+            producer.send(
+                new ProducerRecord<>(clicks, i % clickPartitions, key, CLICK.formatted(i % 5)));
+        clicked++;
+      }
+    }
+    producer.flush();
+  }
+}
