@@ -26,4 +26,7 @@ the next that an undisturbed composer gives, and the audit judges it against the
 
 At first no composer was ever fenced, in nine seeds, since the traps for a publisher always caught a merger, which commits first. With a composer they now wait for that.
 
+Six seeds then had 73 faults, four fenced composers, two commits whose answer was lost and 21 starts from a snapshot, and broke nothing. None aborted a window to mark it late.
+No longer run has been made.
+
 Not simulated: event time, recounts, changes of job, the composer's CPU, and what `KafkaComposerLog` does to recover a ledger.

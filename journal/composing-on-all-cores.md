@@ -38,6 +38,26 @@ The changes were not timed one by one. They are:
 
 The guess was that objects were the cost of estimates. They were about a third. The rest is waiting for memory: a window's sums take 150 MB, and a pane visits them in no order. At 5 GB/s, one pass over those and the pane would take about 40 ms, a tenth of what it takes.
 
+## On a running cluster
+
+One reader and one merger had default flags. They shared three cores with Kafka, a stock producer of 50,000 short events a second over 250,000 groups, and a consumer of the JSON rows. The machine's load was 32 to 52
+on 32 cores, and others used those three at times. Each run lasted 70 or 80 s. Rows were counted, and their values not checked. Times are from a window's close until the consumer had all of it.
+
+| Query | Run | While the nodes started | Later windows |
+|---|--:|---|---|
+| `HOP` of six 10 s slides | 1 | Two late | Six exact, all on time: 1.1 to 1.8 s |
+| | 2, beside the simulator | | Five late, by 17 to 25 s. The reader skipped, so four were estimates |
+| | 3 | Two late | Five exact, all on time: 0.9 to 1.6 s |
+| Event time, 10 s | 1 | One late | Three of estimates: 1.6, 1.8 and, late, 2.6 s. Three exact: 1.1 to 1.6 s |
+| | 2 | One late | Five exact: 1.1 to 1.5 s |
+| | 3 | One late | Three of estimates: 1.2 to 1.5 s. Three exact: 0.9 to 1.0 s |
+| `HOP`, at twice the rate, with a reader of `--cpus 0.15` | 1 | Three late | **Four of estimates, all late: 6.0 to 6.4 s** |
+
+Event time's estimates came from a skip at the start, which reaches every window within its `earliness`. Before JSON was written side by side, one run of each query had two of its six later `HOP` windows on time, and one of four estimates in event time.
+
+So a `HOP` whose panes all skip is still late here. The composer took 4.2 s of CPU for each of its windows, of which much is ahead of the close or for snapshots; the shards took 1.8 s and the collector 1.5 s, on one thread.
+That is twice the figures without Kafka, and was not profiled. A window that turns late while it is written is also written twice. It was not tried on cores of the merger's own.
+
 ## Not done
 
 A table is allocated afresh for each slice and window, and the collector stopped a merger for 0.4 s in each window. A top-N is chosen on one thread. Missing input in event time still makes objects for each row, and was not timed at this size.
