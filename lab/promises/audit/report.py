@@ -5,11 +5,11 @@ import os
 import re
 import traceback
 
-from . import judge_doubts, judge_gateway, judge_results, judge_time
+from . import judge_doubts, judge_gateway, judge_results, judge_time, owners
 from .record import Record, load
 from .verdicts import Verdicts
 
-JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_time.ALL, *judge_gateway.ALL)
+JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_time.ALL, *judge_gateway.ALL, *owners.ALL)
 
 
 def promises():
@@ -58,6 +58,7 @@ def evidence(record):
         'aborts': sum(producer['aborts'] for producer in story['producers']),
         'long transactions': sum(producer['longest_open_ms'] > 5000 for producer in story['producers']),
         'events gone': story['census']['gone'],
+        'moves': len({owner for each in record.claimed_owners.values() for owner in each}) - len({g for _, g in record.claimed_owners}),
         'changes': len(record.versions) - 1,
         'stalled commits': sum('commit' in f['kind'] or 'marker' in f['kind'] for f in record.faults),
         'answers': sum(ask['status'] == 200 for ask in record.asks),
