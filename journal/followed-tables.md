@@ -33,7 +33,7 @@ Settling for ever on old rows would give wrong exact answers after a lost permis
 
 ## Bounding the history
 
-A snapshot as a separate record would stop settling while 40 MB are written. A *chapter* states the rows again inside ordinary steps, 200 KB at a time, and is whole when the last is in.
+A snapshot as a separate record would stop settling while 40 MB are written. A *chapter* states the rows again inside ordinary steps, 350 KB at a time, and is whole when the last is in.
 Nodes feed both chapters meanwhile. Every step names the latest whole chapter, so the last record is the index, and each chapter's first step names the one before.
 
 A history that is deleted must not begin again with today's rows "for all earlier panes", as a first one does. A mark in the job topic tells the two apart.
@@ -42,6 +42,23 @@ A history that is deleted must not begin again with today's rows "for all earlie
 
 A version is a row of flat arrays with the span of time for which it holds, and the versions of a key form a chain. So one structure serves the live pane and every recount of the day.
 A copy of the table for each pane would cost 80 MB a pane at a million rows. Reader threads share it through a `StampedLock`'s optimistic reads.
+
+## On a running cluster
+
+One broker, two nodes and the producers shared three cores of a busy machine. The table had a million rows of three short columns in six partitions,
+and 5,000 events a second joined it at random, in 10 s windows on a `CreateTime` topic. Steps had 200 KB of changes. Each figure is from one run.
+
+| | |
+|---|---|
+| From launch until the first node ran, with the first copy | 12 s. Its first window was late, and exact |
+| The same for a second node, from the history | 6 s |
+| `weir_table_bytes` | 80 MB; 248 MB after every row was rewritten, while it held two chapters |
+| `weir_table_lag_seconds`, during that rewrite | Up to 11 s. In quiet times it is up to a window, since only a step records it |
+| 17 later windows, through the rewrite and `kill -9` of the first node | All exact, 39 to 223 ms after their ends. `weir verify` passed |
+| The history after two million changes and one restatement | 27 MB on disk |
+
+With 2 s windows, `apply --force` named a table topic that did not exist. Eight windows came on time, flagged `missing_input`, and `weir status` named the table. Once the topic was
+made and filled, the next window was exact, and all eight were recounted.
 
 ## Wrong guesses
 

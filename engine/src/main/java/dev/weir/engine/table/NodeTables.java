@@ -163,7 +163,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     if (live != null
         && (!live.keeper.hasLoaded() || (isNew && live.keeper.history().latest().isEmpty()))) {
       live.keeper.requireThatItFits();
-      throw new TimeoutException("they have not been read yet");
+      throw new TimeoutException("They have not been read yet.");
     }
     return true;
   }

@@ -30,7 +30,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 final class StepWriter implements AutoCloseable {
 
   /** Of changes, and of rows that are stated again. A step fits in Kafka's usual megabyte. */
-  private static final int PART_BYTES = 200_000;
+  private static final int PART_BYTES = 350_000;
 
   private static final long LONGEST_CHAPTER_MS = Duration.ofDays(1).toMillis();
 

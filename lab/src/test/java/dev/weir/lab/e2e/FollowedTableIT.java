@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
-import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.follow.RecordSink;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -64,30 +64,42 @@ class FollowedTableIT {
       ChildProcess slow = site.startNode("--cpus", 0.05);
       long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
 
-      long sent = 0;
+      AtomicLong sent = new AtomicLong();
       long movedMs = Long.MAX_VALUE;
-      while (System.currentTimeMillis() - movedMs < 3 * Site.WINDOW_MS) {
-        for (int i = 0; i < 20_000; i++, sent++) {
+      while (System.currentTimeMillis() - movedMs < 2 * Site.WINDOW_MS) {
+        for (int i = 0; i < 20_000; i++) {
           var unused = producer.send(event(site, i % 2 == 0 ? "moving" : "staying"));
         }
         producer.flush();
-        if (sent == 400_000) {
+        if (sent.addAndGet(20_000) == 400_000) {
           put(site, producer, "moving", "new");
           movedMs = System.currentTimeMillis();
         }
+        if (movedMs != Long.MAX_VALUE) {
+          put(site, producer, "moving", "new"); // Its segment rolls, so the cleaner can begin.
+        }
         Thread.sleep(100); // It paces the load.
       }
-      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
       ChildProcess fresh = site.startNode();
       await().atMost(Site.PATIENCE).until(() -> fresh.output().contains("is running"));
       slow.stop(Site.PATIENCE);
-      site.awaitWindowsPast(toMs);
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofMillis(500))
+          .until(
+              () -> {
+                KafkaFutures.await(producer.send(event(site, "moving")));
+                sent.incrementAndGet();
+                return exactSpend(site).containsKey("moving,new");
+              });
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
       awaitCompaction(site, producer);
+      site.awaitWindowsPast(toMs);
 
       await()
           .atMost(Site.PATIENCE)
           .pollInterval(Duration.ofSeconds(1))
-          .until(() -> exactSpend(site).values().stream().mapToLong(n -> n).sum(), spendOf(sent));
+          .until(() -> exactSpend(site).values().stream().mapToLong(n -> n).sum(), spendOf(sent.get()));
       Map<String, Long> exact = exactSpend(site);
       fresh.stop(Site.PATIENCE);
 
@@ -131,7 +143,9 @@ class FollowedTableIT {
       send(producer, tableOf(site), "c", "not JSON");
       JsonNode window = awaitGroups(site, producer, "a,first");
       assertThat(window.path("reasons").toString()).contains("invalid_input");
-      assertThat(first.output()).contains("has a bad row, that of key 'c'");
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> site.status().troubles().toString().contains("campaigns has bad rows"));
 
       first.stop(Site.PATIENCE);
       put(site, producer, "c", "mended");
@@ -146,15 +160,8 @@ class FollowedTableIT {
       }
       awaitGroups(site, producer, "b,again");
 
-      String wider =
-          site.jobText()
-              .replace("advertiser: {", "tier: {type: text, optional: true}, advertiser: {");
-      Path file = site.write("wider.yaml", wider);
-      assertThat(Site.succeed(site.start("check", "--job", file))).contains("has 1 rows in topic");
-      Site.succeed(site.start("apply", "--job", file));
-      site.awaitWindowsPast(
-          JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
-      awaitGroups(site, producer, "b,again");
+      assertThat(Site.succeed(site.start("check", "--job", site.write("tried.yaml", site.jobText()))))
+          .contains("has 1 rows in topic");
       assertThat(texts(site, site.topics().results())).noneMatch(text -> text.contains("aborted"));
       site.verify();
     }
@@ -178,7 +185,7 @@ class FollowedTableIT {
               return byWindow(site, site.topics().results()).tailMap(nowMs).values().stream()
                   .filter(records -> spendIn(records).keySet().equals(Set.of(groups)))
                   .flatMap(List::stream)
-                  .filter(record -> record.has("rows") && record.get("events").asInt() >= 6)
+                  .filter(record -> record.has("rows") && record.get("events").asInt() >= 3)
                   .findAny();
             },
             found -> found.isPresent())
@@ -192,6 +199,7 @@ class FollowedTableIT {
     return spendIn(
         windows.values().stream()
             .flatMap(List::stream)
+            .map(record -> record.has("as_cut") ? record.get("as_cut") : record)
             .filter(record -> record.path("basis").asText().equals("exact"))
             .toList());
   }

@@ -1,5 +1,6 @@
 package dev.weir.query.table;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.aggregate.GroupNames;
@@ -20,6 +21,9 @@ final class RowCells {
   private RowCells() {}
 
   static byte[] spell(Object[] cells) {
+    if (cells.length == 1 && cells[0] instanceof String text) { // Most join keys, for each event.
+      return withEnd(text.getBytes(UTF_8));
+    }
     ByteArrayOutputStream row = new ByteArrayOutputStream();
     for (Object cell : cells) {
       if (cell instanceof String text) {
@@ -30,6 +34,13 @@ final class RowCells {
       }
     }
     return row.toByteArray();
+  }
+
+  /** Some bytes as a row of one cell. */
+  static byte[] withEnd(byte[] bytes) {
+    byte[] row = Arrays.copyOf(bytes, bytes.length + 1);
+    row[bytes.length] = GroupNames.END;
+    return row;
   }
 
   /** Where the cell begins that comes so many after the one at a place. */

@@ -3,7 +3,6 @@ package dev.weir.query.table;
 import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupColumn;
 import dev.weir.core.aggregate.GroupDictionary;
-import dev.weir.core.aggregate.GroupNames;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
@@ -105,7 +104,7 @@ public final class TableRows {
     }
     count(before, -1);
     count(after, 1);
-    int recordKey = number(withEnd(change.recordKey()));
+    int recordKey = number(RowCells.withEnd(change.recordKey()));
     int latest = latestOfRecordKey[recordKey] - 1;
     long sinceMs =
         latest == NONE
@@ -171,15 +170,8 @@ public final class TableRows {
     System.arraycopy(row, 0, cells, starts[version], row.length);
   }
 
-  /** A record key is spelt as a join key of one text would be. */
-  private static byte[] withEnd(byte[] recordKey) {
-    byte[] name = Arrays.copyOf(recordKey, recordKey.length + 1);
-    name[recordKey.length] = GroupNames.END;
-    return name;
-  }
-
   private int currentOf(byte[] recordKey) {
-    int key = keys.find(withEnd(recordKey));
+    int key = keys.find(RowCells.withEnd(recordKey));
     int latest = key == GroupDictionary.ABSENT ? NONE : latestOfRecordKey[key] - 1;
     return latest != NONE && toMs[latest] == FOR_EVER ? latest : NONE;
   }
