@@ -174,6 +174,10 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     if (paneMs < REHEARSALS_END_MS) {
       return live == null ? new TableRows(table) : live.latest();
     }
+    if (live != null && paneMs > live.keeper.history().settledMs()) {
+      WorkerThread.rest(GRACE_MS); // Only a recount gets here, and it will be tried again.
+      throw new TimeoutException("The rows of table " + table.name() + " are not known yet");
+    }
     return Optional.ofNullable(live)
         .flatMap(each -> each.keeper.history().rowsAt(paneMs))
         .orElseGet(() -> pastOf(table).require(paneMs));

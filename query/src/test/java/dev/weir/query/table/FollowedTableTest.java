@@ -104,6 +104,21 @@ class FollowedTableTest {
   }
 
   @Test
+  void aRowMayBeInAvro() {
+    String avro =
+        """
+        topic: campaigns
+            format: avro
+            schema: '{"type":"record","name":"C","fields":[{"name":"id","type":"string"},
+              {"name":"owner","type":"string"},{"name":"budget","type":"long"}]}'""";
+    var binary = FollowedTable.of(JobFile.parse(JOB.replace("topic: campaigns", avro))).get(0);
+    byte[] value = {2, '7', 6, 'a', 'n', 'n', 2};
+    rows.apply(List.of(new RowParser(binary).parse(bytes("k"), value, 0, rows::rowOf)));
+
+    assertThat(ownerOf("7", 0)).isEqualTo("ann");
+  }
+
+  @Test
   void ofTwoRecordsWithOneJoinKeyTheLaterHoldsWhileItLasts() {
     put("first", "{'id':7,'owner':'ann'}", 0);
     put("second", "{'id':7,'owner':'bob'}", 10);
