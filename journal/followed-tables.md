@@ -60,6 +60,9 @@ and 5,000 events a second joined it at random, in 10 s windows on a `CreateTime`
 With 2 s windows, `apply --force` named a table topic that did not exist. Eight windows came on time, flagged `missing_input`, and `weir status` named the table. Once the topic was
 made and filled, the next window was exact, and all eight were recounted.
 
+`lab/promises/check sources-and-table` (seed 1) then broke no promise in 92 windows, with 12 faults, 154 moves of campaigns, 30 windows that skipped and 78 recounts.
+It had three cores where it wants five, and shared them with a build. So 44 results were marked late, the timed promises were not judged, and P59 mostly in its weaker version.
+
 ## Wrong guesses
 
 - That `FieldFormula` could stay a pure function of the event. It now has `inPane`, and the verifier must call that too.

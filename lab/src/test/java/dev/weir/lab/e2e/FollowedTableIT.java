@@ -99,7 +99,9 @@ class FollowedTableIT {
       await()
           .atMost(Site.PATIENCE)
           .pollInterval(Duration.ofSeconds(1))
-          .until(() -> exactSpend(site).values().stream().mapToLong(n -> n).sum(), spendOf(sent.get()));
+          .until(
+              () -> exactSpend(site).values().stream().mapToLong(n -> n).sum(),
+              spendOf(sent.get()));
       Map<String, Long> exact = exactSpend(site);
       fresh.stop(Site.PATIENCE);
 
@@ -160,7 +162,8 @@ class FollowedTableIT {
       }
       awaitGroups(site, producer, "b,again");
 
-      assertThat(Site.succeed(site.start("check", "--job", site.write("tried.yaml", site.jobText()))))
+      assertThat(
+              Site.succeed(site.start("check", "--job", site.write("tried.yaml", site.jobText()))))
           .contains("has 1 rows in topic");
       assertThat(texts(site, site.topics().results())).noneMatch(text -> text.contains("aborted"));
       site.verify();

@@ -1,10 +1,10 @@
 package dev.weir.query.table;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.aggregate.GroupNames;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 
 /**
