@@ -215,9 +215,7 @@ public final class MergerReplica {
       claim();
       return;
     }
-    if (mayClaim
-        && !merger.standbyShouldDraft()
-        && share.isTurn(replicas, detector.readToMs(), nowMs)) {
+    if (mayClaim && merger.hasLongWindows() && share.isTurn(replicas, detector.readToMs(), nowMs)) {
       claim();
       return;
     }
@@ -258,14 +256,30 @@ public final class MergerReplica {
       log.poll(WATCH_MS, records);
       return;
     }
-    // A standby serializes the result too, so that it is ready to take over and its code is
-    // compiled.
-    if (state() == LEADER || merger.standbyShouldDraft()) {
-      render(merger.draft(due.get()));
+    if (state() != LEADER) {
+      standBy(due.get(), mayClaim, nowMs);
+    } else if (merger.hasLongWindows()) {
+      log.inTurn(() -> publish(due.get()));
+    } else {
+      publish(due.get());
     }
-    if (state() == LEADER) {
-      write(merger.draft(due.get()));
-    } else if (mayClaim && merger.standbyShouldPublish(due.get(), nowMs)) {
+  }
+
+  private void publish(long windowMs) {
+    Merger.Draft draft = merger.draft(windowMs);
+    render(draft);
+    write(draft);
+  }
+
+  /**
+   * A standby serializes the result too, so that it is ready to take over and its code is compiled.
+   * But a long one would take the CPU from the shards that its node leads, just when they need it.
+   */
+  private void standBy(long windowMs, boolean mayClaim, long nowMs) {
+    if (!merger.hasLongWindows()) {
+      render(merger.draft(windowMs));
+    }
+    if (mayClaim && merger.standbyShouldPublish(windowMs, nowMs)) {
       claim();
     } else {
       log.poll(WATCH_MS, records);

@@ -77,8 +77,7 @@ public final class Merger {
    */
   private static final int TAIL_STRATA_PER_MS = 8;
 
-  /** A standby leaves a window with a longer tail to the leader, until it must publish it. */
-  private static final int LONGEST_TAIL_ALWAYS_DRAFTED = 5000;
+  private static final int LONG_TAIL_STRATA = 5000;
 
   /**
    * What one merger is given.
@@ -448,12 +447,9 @@ public final class Merger {
         : nowMs >= Math.max(dueSinceMs, ledgerMovedMs) + busyMs + STANDBY_WAIT_WHEN_LATE_MS;
   }
 
-  /**
-   * Whether a standby should draft each window, to be ready. A long one would take the CPU from the
-   * shards that its node leads, just when they need it.
-   */
-  public boolean standbyShouldDraft() {
-    return running.tailStrata() <= LONGEST_TAIL_ALWAYS_DRAFTED;
+  /** Whether its windows have so many groups that a close is short of CPU. */
+  public boolean hasLongWindows() {
+    return running.tailStrata() > LONG_TAIL_STRATA;
   }
 
   /**
@@ -682,7 +678,7 @@ public final class Merger {
   private void postponeLearning(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null
-        && !standbyShouldDraft()
+        && hasLongWindows()
         && learner.wants(windowMs)
         && window.isFinished(partitions)
         && running.hasAdded(windowMs, window.cover().partials())) {

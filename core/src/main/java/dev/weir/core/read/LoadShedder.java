@@ -121,12 +121,14 @@ final class LoadShedder {
 
   /**
    * Whether one cursor has skipped lately. One that skipped only a little of the last window does
-   * not count, so that it tries to read the next in full.
+   * not count, so that it tries to read the next in full. With a long tail it always tries.
    */
   private boolean isSkipping(PartitionCursor cursor, long nowMs) {
     double perWindow = cursor.eventsPerSecond() * (double) schedule.windowLengthMs() / 1e3;
+    double little =
+        throughput.isLongTailed() ? Double.POSITIVE_INFINITY : (1 - WORTH_SKIPPING) * perWindow;
     return nowMs - cursor.timeShare.skippedMs < 10 * schedule.roundMs()
-        && cursor.timeShare.hasSkipped(cursor.windowMs(), (1 - WORTH_SKIPPING) * perWindow);
+        && cursor.timeShare.hasSkipped(cursor.windowMs(), little);
   }
 
   /** How long a round of turns should take now. Rounds shorten as a window comes due. */

@@ -37,7 +37,7 @@ class LongWindowStandbyTest {
     start(60_000);
     for (int nth = 0; nth < 2; nth++) {
       read(nth, nth == 0 ? 1 : 0.8);
-      assertThat(standby.standbyShouldDraft()).isFalse();
+      assertThat(standby.hasLongWindows()).isTrue();
       leader.publish();
       standby.settle(leader.merger.ledger(), window(nth + 1));
     }
@@ -66,7 +66,7 @@ class LongWindowStandbyTest {
     start(1000);
     read(0, 1);
 
-    assertThat(standby.standbyShouldDraft()).isTrue();
+    assertThat(standby.hasLongWindows()).isFalse();
     assertThat(standby.standbyShouldPublish(window(0), window(1) + 1000)).isTrue();
   }
 }

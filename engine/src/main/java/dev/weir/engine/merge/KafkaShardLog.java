@@ -75,6 +75,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final List<InputLossWatcher> losses;
 
   private final InputTransactionWatcher transactions;
+  private final ClosingTurns turns;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
   private final FencedWriter writer;
@@ -105,7 +106,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       int shard,
       WindowOffsetLookups offsetLookups,
       List<InputLossWatcher> losses,
-      InputTransactionWatcher transactions) {
+      InputTransactionWatcher transactions,
+      ClosingTurns turns) {
+    this.turns = turns;
     this.transactions = transactions;
     this.losses = losses;
     this.offsetLookups = offsetLookups;
@@ -330,6 +333,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public boolean holdsClaim() {
     return writer.holdsClaim();
+  }
+
+  @Override
+  public void inTurn(Runnable closing) {
+    turns.run(closing);
   }
 
   @Override

@@ -78,7 +78,7 @@ final class EveryGroupAnswer {
     }
   }
 
-  private final long windowMs;
+  private long windowMs;
   private final double[] bounds;
   private final BitSet listed = new BitSet();
   private final double[] unlisted = new double[SUMS];
@@ -92,9 +92,13 @@ final class EveryGroupAnswer {
   private boolean markedLate;
   private boolean missing;
 
-  EveryGroupAnswer(long windowMs, int groups) {
-    this.windowMs = windowMs;
+  EveryGroupAnswer(int groups) {
     bounds = new double[PARTS * SUMS * groups];
+  }
+
+  EveryGroupAnswer of(long itsWindowMs) {
+    windowMs = itsWindowMs;
+    return this;
   }
 
   long windowMs() {

@@ -43,6 +43,9 @@ final class EveryGroupFeed implements AutoCloseable {
   private final FutureTask<Void> task;
   private EveryGroupAnswer latest;
 
+  /** Made between closes, as a user's program would have its table ready. */
+  private final Queue<EveryGroupAnswer> spare = new ConcurrentLinkedQueue<>();
+
   // The record in hand.
   private String text;
   private int at;
@@ -60,6 +63,9 @@ final class EveryGroupFeed implements AutoCloseable {
   EveryGroupAnswer poll() throws ExecutionException, InterruptedException {
     if (task.isDone()) {
       task.get(); // Throws what it died of.
+    }
+    if (spare.isEmpty()) {
+      spare.add(new EveryGroupAnswer(groups));
     }
     return whole.poll();
   }
@@ -115,9 +121,13 @@ final class EveryGroupFeed implements AutoCloseable {
       if (closed.contains(windowMs)) {
         throw new IllegalStateException("A final result was added to: " + text);
       }
-      latest = open.computeIfAbsent(windowMs, any -> new EveryGroupAnswer(windowMs, groups));
+      latest = open.computeIfAbsent(windowMs, any -> emptyAnswer().of(windowMs));
     }
     return latest;
+  }
+
+  private EveryGroupAnswer emptyAnswer() {
+    return spare.isEmpty() ? new EveryGroupAnswer(groups) : spare.remove();
   }
 
   /** It relies on the order of a row's members, since a parser would take longer than the close. */

@@ -12,7 +12,7 @@ class EveryGroupAnswerTest {
 
   private static final long[] TRUTH = {900, 2, 0, 100, 1, 0};
 
-  private final EveryGroupAnswer answer = new EveryGroupAnswer(0, 2);
+  private final EveryGroupAnswer answer = new EveryGroupAnswer(2).of(0);
 
   @Test
   void onlyGroupsWithinOnePercentCountTowardsTheTarget() throws IOException {

@@ -1,0 +1,38 @@
+package dev.weir.engine.merge;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Lets only as many of a node's shards close a long window at once as it has cores. The last ends
+ * no later, and a consumer can read the first while the others are written. For any thread.
+ */
+final class ClosingTurns {
+
+  private final Semaphore turns;
+  private final long longestWaitMs;
+
+  /** A shard goes ahead after the longest wait, since the others may be waiting for a broker. */
+  ClosingTurns(int cores, long longestWaitMs) {
+    turns = new Semaphore(cores, true);
+    this.longestWaitMs = longestWaitMs;
+  }
+
+  void run(Runnable closing) {
+    boolean hasTurn = awaitTurn();
+    try {
+      closing.run();
+    } finally {
+      turns.release(hasTurn ? 1 : 0);
+    }
+  }
+
+  private boolean awaitTurn() {
+    try {
+      return turns.tryAcquire(longestWaitMs, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException stopping) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}
