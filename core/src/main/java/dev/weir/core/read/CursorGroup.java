@@ -171,10 +171,6 @@ public final class CursorGroup {
         || !scanners.gainsByShedding(cursor.timeShare.source);
   }
 
-  void keepAtLeast(double probability) {
-    shedder.keepAtLeast(probability);
-  }
-
   boolean hasSkippedSince(long timeMs) {
     return shedder.hasSkippedSince(timeMs);
   }

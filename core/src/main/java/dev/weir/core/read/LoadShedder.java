@@ -88,7 +88,6 @@ final class LoadShedder {
   private boolean decodesAll = true;
   private long skippedMs = Long.MIN_VALUE / 2;
   private double roundMs;
-  private double leastKeep;
 
   /**
    * Starts by shedding nothing.
@@ -109,11 +108,6 @@ final class LoadShedder {
 
   boolean decodesAll() {
     return decodesAll;
-  }
-
-  /** Makes its cursors overrun their time, if they could only keep to it with a thinner sample. */
-  void keepAtLeast(double probability) {
-    leastKeep = probability;
   }
 
   /** Whether it has skipped offsets in the last few rounds. */
@@ -272,7 +266,7 @@ final class LoadShedder {
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
-    double keep = Math.max(leastKeep, keep(cursor, quota, nowMs));
+    double keep = keep(cursor, quota, nowMs);
     boolean skips = keep < skipsBelow(cursor, nowMs);
     long passable = cursor.passable();
     double range = quota / keep;

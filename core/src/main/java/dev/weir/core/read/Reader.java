@@ -88,12 +88,6 @@ public final class Reader {
   /** The same for those that are hurried. A window takes several rounds, however little is read. */
   private static final long HURRIED_TRICKLE_MS = 150;
 
-  /** The speed, over that of the live input, at which that trickle costs live windows nothing. */
-  private static final double ROOM_FOR_A_TRICKLE = 1.25;
-
-  /** Below that speed, a late window's keep probability is at least this share of a live one's. */
-  private static final double LEAST_LATE_KEEP = 0.25;
-
   /**
    * Late windows that are more than so many windows old are hurried. Otherwise a busy reader would
    * take about as long to work off an outage as the outage lasted.
@@ -132,10 +126,6 @@ public final class Reader {
   private long endMs = Long.MAX_VALUE;
   private long lateWindowMs;
   private long lateDueMs;
-
-  /** Whether it has very old windows, and live ones would skip even if those got only a trickle. */
-  private boolean hasNoRoomForBacklog;
-
   private long rescueBeganMs;
 
   /** When to read the oldest unpublished window again; 0 if the wait has not begun. */
@@ -323,29 +313,17 @@ public final class Reader {
     boolean isRescueStuck = nowMs - Math.max(rescueBeganMs, rescue.deliveredMs()) > 2 * roundMs;
     rescue.choose(cursor -> !isOwnFirst, roundMs / 4, nowMs);
     boolean hasBegun = nowMs >= beginMs;
-    boolean takesTurns = takesTurnsWithBacklog(nowMs);
     live.choose(
         c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck) && !givesWay(c, nowMs),
-        takesTurns ? roundMs / 2 : roundMs,
+        roundMs,
         nowMs);
 
-    boolean isSpare =
-        takesTurns || live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
+    boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     long trickleMs = isHurried(lateWindowMs, nowMs) ? HURRIED_TRICKLE_MS : LATE_TRICKLE_MS;
     boolean isLatesTurn =
         rescuedMs == Long.MAX_VALUE && (isSpare || nowMs - late.deliveredMs() > trickleMs);
     late.choose(c -> isLatesTurn, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
-  }
-
-  /**
-   * Whether late windows get as much time as live ones. A total's variance grows with each window's
-   * 1/p, so a reader that skips in both must not starve either: see journal/pacing-trial-width.md.
-   */
-  private boolean takesTurnsWithBacklog(long nowMs) {
-    return hasNoRoomForBacklog
-        && late.isSkipping(nowMs)
-        && live.cursors().stream().noneMatch(cursor -> cursor.windowEndMs() <= nowMs);
   }
 
   /** One batch or one proof can close any number of empty windows, so each cursor has the limit. */
@@ -474,12 +452,6 @@ public final class Reader {
     scanners.spareDecodes = Math.max(0, scanners.throughput.spareDecodes(arriving, windowMs));
     double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
     scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
-    double scannable = 1e3 * scanners.throughput.speedAt(0) / (1 + live.eventsPerSecond());
-    hasNoRoomForBacklog =
-        live.isSkipping(nowMs)
-            && scannable < ROOM_FOR_A_TRICKLE
-            && late.cursors().stream().anyMatch(c -> !c.isDone() && isHurried(c.windowMs(), nowMs));
-    late.keepAtLeast(hasNoRoomForBacklog ? LEAST_LATE_KEEP * scanners.keptShare : 0);
     keepUp(nowMs);
     if (setup.keepsOrder()) {
       rereadIfStuck(nowMs);

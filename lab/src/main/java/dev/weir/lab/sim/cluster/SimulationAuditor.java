@@ -47,7 +47,6 @@ public final class SimulationAuditor {
   private final Map<Integer, Long> latestOfShard = new HashMap<>();
   private final Map<ExercisedEdgeCase, Long> marks = new EnumMap<>(ExercisedEdgeCase.class);
   private final Map<Integer, List<SamplingRecord.EndOfRange>> ranges = new HashMap<>();
-  private final Map<Long, Double> openedShares = new HashMap<>();
   private long transactions;
   private int largestPlanBytes;
 
@@ -92,8 +91,6 @@ public final class SimulationAuditor {
 
   void received(Result result, MergeDecision decision, long appendedMs, long visibleMs) {
     transactions++;
-    openedShares.put(
-        result.windowMs(), 1 - (double) result.eventsUnopened() / Math.max(1, result.events()));
     for (byte[] json : ResultJson.records(job, shards, result, decision.late())) {
       audit.add(new ResultWithCommitTime(parser.parse(json), transactions, appendedMs, visibleMs));
     }
@@ -151,11 +148,6 @@ public final class SimulationAuditor {
 
   public Shuffle shuffle(int window) {
     return shuffles.get(SimulatedJobs.START_MS + window * SimulatedJobs.WINDOW_MS);
-  }
-
-  /** The share of a published window that was not skipped. */
-  public double openedShare(int window) {
-    return openedShares.get(SimulatedJobs.START_MS + window * SimulatedJobs.WINDOW_MS);
   }
 
   public int largestPlanBytes() {

@@ -13,15 +13,16 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Three nodes with every role under a steady load. */
+/** Three nodes with every role under a steady load, which would take 90% of their CPU to decode. */
 class BusyBacklogTest {
   private static final BaseLoad REFERENCE = BaseLoad.reference(0.005);
   private static final int NODES = 3;
   private static final long WINDOW_MS = SimulatedJobs.WINDOW_MS;
 
+  private final SimulatedCluster cluster = cluster(REFERENCE.withPartitions(6));
+
   @Test
   void anOutageIsWorkedOffInHalfOfItsLength() {
-    SimulatedCluster cluster = cluster(REFERENCE.withPartitions(6), 0.9);
     cluster.runUntil(2 * WINDOW_MS);
     SimulatedFault.ALL_DOWN.strike(cluster, new SplittableRandom(1), 10 * WINDOW_MS);
     cluster.runUntil(17 * WINDOW_MS);
@@ -29,26 +30,8 @@ class BusyBacklogTest {
     assertThat(cluster.witness().hasAll(12)).isTrue();
   }
 
-  @Test
-  void readersThatSkipAnywayDoNotStarveABacklog() {
-    SimulatedCluster cluster = cluster(REFERENCE.withPartitions(6), 2.5);
-    cluster.runUntil(2 * WINDOW_MS);
-    SimulatedFault.ALL_DOWN.strike(cluster, new SplittableRandom(1), 10 * WINDOW_MS);
-    cluster.runUntil(19 * WINDOW_MS);
-
-    SimulationAuditor results = cluster.witness();
-    assertThat(results.hasAll(18)).isTrue();
-    for (int late = 2; late <= 10; late++) {
-      assertThat(results.openedShare(late)).isGreaterThan(0.1);
-    }
-    for (int live = 12; live <= 17; live++) {
-      assertThat(results.openedShare(live)).isBetween(0.2, 0.9);
-    }
-  }
-
-  /** Decoding all of the load would take {@code exactShare} of their CPU. */
-  private static SimulatedCluster cluster(BaseLoad load, double exactShare) {
-    double cores = load.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / exactShare / NODES;
+  private static SimulatedCluster cluster(BaseLoad load) {
+    double cores = load.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / 0.9 / NODES;
     Traffic steady =
         new Traffic(load, BurstSchedule.step(0, 0, 1), Set.of(Scenario.SPREAD_KEYS), 1);
     return new SimulatedCluster(
