@@ -25,6 +25,7 @@ TIMEOUT_S = 3
 RETRY_S = 1
 CLOSE_ENOUGH = 0.999  # This share of the budget counts as all of it.
 MARGIN = 0.01  # When it must go by the estimate, it leaves this share of the budget for error.
+DOUBT = 0.0025  # It slows down while a single window's bound is wider than this share of the budget.
 
 
 def arguments():
@@ -136,13 +137,27 @@ class Pacer:
             self.doubt = recounted, gap, end
         return not totals["open_windows"] and end - self.doubt[2] >= self.options.patience
 
+    def measurable_share(self, latest):
+        """The share at which a window like the latest adds little doubt, given that window's total.
+
+        What is in doubt stays unspent unless a recount comes. So a small budget is better spent after
+        a burst, of which Weir may read very little. This never takes it below its usual pace.
+        """
+        row, start, end = latest["rows"][0], latest["from"] / 1000, latest["to"] / 1000
+        most = row.get("pace", {}).get(self.options.measure)
+        if most is None or not self.exposure(start, end):
+            return 1
+        doubt = (1 - self.options.risk) * (most - (row["measures"][self.options.measure]["estimate"] or 0))
+        share = self.exposure(start, end) / (end - start)
+        return max(1 / self.options.surge, share * DOUBT * self.options.budget / doubt) if doubt > 0 else 1
+
     def in_the_dark(self, low, where):
         budget = self.options.budget
         verdict = "STOP" if low >= CLOSE_ENOUGH * budget else "HOLD"
         return 0, f"{verdict} {low:.0f} of {budget:.0f} spent, and an unknown amount {where}"
 
-    def decide(self, totals):
-        """Returns the share, and the line that announces it."""
+    def decide(self, totals, total_between):
+        """Returns the share, and the line that announces it. It may ask for the total of a window."""
         options, budget, row = self.options, self.options.budget, totals["rows"][0]
         if totals["stale"]:
             return 0, f"HOLD the next result is {totals['stale_ms'] / 1000:.0f} s overdue"
@@ -180,6 +195,9 @@ class Pacer:
         end = totals["to"] / 1000
         worst_rate = options.surge * self.demand(estimate, totals["from"] / 1000, end)
         affordable_s = left / worst_rate - self.exposure(end, time.time()) if worst_rate else self.blind_s
+        if reserve > DOUBT * budget:
+            latest = total_between(totals["to"] - round(1000 * self.window_s), totals["to"])
+            affordable_s = min(affordable_s, self.measurable_share(latest) * self.blind_s)
         # It never rounds down to nothing, since only bids can show that demand has fallen.
         share = max(0.0001, round(min(1, affordable_s / self.blind_s), 4)) if affordable_s > 0 else 0
         return share, f"BID {100 * share:g}% {state}" if share else f"HOLD until the next result: {state}"
@@ -212,6 +230,9 @@ def main():
         params[f"group.{options.field}"] = options.group
         return f"{api}/queries/{urllib.parse.quote(query['name'])}/{question}?{urllib.parse.urlencode(params)}"
 
+    def total_between(start_ms, end_ms):
+        return get(url("totals", **{"from": start_ms, "to": end_ms}))
+
     due_s = (job["window_ms"] + query["deadline_ms"]) / 1000
     pacer, new_window, said = Pacer(options, job["window_ms"] / 1000, due_s + TIMEOUT_S), threading.Event(), None
     threading.Thread(target=listen, args=(url("stream"), new_window), daemon=True).start()
@@ -219,7 +240,7 @@ def main():
         new_window.clear()
         try:
             totals = get(url("totals", last="today", tz=options.tz))
-            share, line = pacer.decide(totals)
+            share, line = pacer.decide(totals, total_between)
             # If no window comes, ask again when it is due. The gateway then says that the total is stale.
             end, wait_s = totals["to"], min(due_s, totals["to"] / 1000 + due_s + 0.1 - time.time())
         except Unavailable as why:

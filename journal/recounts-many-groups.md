@@ -21,6 +21,23 @@ With that, a reader and a merger at 200,000 events/s recounted five windows in a
 
 The coordinator still unpacked every JSON row, at 1.8 µs a row. It [no longer does](one-reader-one-scan.md#following-results-for-recounts): seeking works once results have a consumer apart from the ledger's.
 
+One node on one core, with four shards, 100 partitions and 250,000 groups at 30,000 events/s, recounted all seven windows that needed it within 55 s of a twelvefold burst of 20 s, with every row right (one run).
+Following results then cost 0.07 s a window, or 0.3 µs a row. With 400 partitions and 100,000 events/s that one crowded core never stopped shedding, and so recounted nothing.
+
+## The pace after a burst
+
+Totals took 617 s to become exact after a two-minute burst on one core, a quarter of which stayed idle. There were two causes. Recounts never got more than half of a node. And the reader's need was taken from its time
+by the clock, which doubles while a recount shares its core, so recounts throttled themselves. The clock is still used, since it alone shows a crowded machine, but it is now corrected for that.
+
+One node had all roles on one core of a crowded machine, with 328 groups, repetitive events and a fivefold burst. Each line is one run.
+
+| Build | Normal events/s | Recounts' cores | Idle | Cost of an event | Exact after |
+|---|--:|--:|--:|--:|--:|
+| Before | 400,000 | 0.35 to 0.47 | 0.25 | 350 to 700 ns | 303 s |
+| Three quarters, and a smaller correction | 500,000 | 0.38 to 0.65 | 0.10 to 0.19 | 330 to 710 ns | 193 s |
+
+No live window was late or inexact meanwhile. The cost of an event followed the neighbours' load, so the times compare badly, and the idle share is the better guide.
+
 ## `weir recount`
 
 With its totals in columns, it already billed a million groups on four threads in its 1 GB. But each of up to 16 threads had a table of all

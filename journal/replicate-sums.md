@@ -74,7 +74,7 @@ as if it were like the groups that were seen in only one block, and with one blo
 was still open. The default of 0.16 has not been seen to pass.
 
 An eighth run, at `0f486a5d` with the default, ended at 96.9, 93.5, 90.5, 88.9, 88.6 and 89.2%. It ran at a high priority beside the whole suite, and its burst reached 651,000 events a second.
-Recounts fell so far behind that their input expired. Every total held the truth, but their upper arms were 8 to 10% of the budget. Which windows gave that width was not looked into.
+Recounts fell so far behind that their input expired. Every total held the truth, but their upper arms were 8 to 10% of the budget. [A later run](pacing-trial-width.md) showed which windows give that width.
 
 ## Left alone
 

@@ -130,6 +130,21 @@ class PacingBotTest {
   }
 
   @Test
+  void itKeepsToItsUsualPaceOnlyWhileEachWindowPutsMuchOfTheBudgetInDoubt() throws Exception {
+    start(served.gateway.url(), "c1", "100000");
+    assertThat(says.readLine()).startsWith("BID 100%");
+
+    served.add(log.window(1, 0).row("c1", "west", bound(400, 50, 900), 1, 0, "accuracy").commit());
+    assertThat(says.readLine()).as("as it is twice too wide").startsWith("BID 50%");
+
+    served.add(log.window(2, 0).row("c1", "west", bound(400, 50, 5000), 1, 0, "accuracy").commit());
+    assertThat(says.readLine()).as("as a surge is fivefold at most").startsWith("BID 20%");
+
+    served.add(log.window(3, 0).row("c1", "west", 80).commit());
+    assertThat(says.readLine()).startsWith("BID 100%");
+  }
+
+  @Test
   void aShareIsNotRoundedDownToNothing() throws Exception {
     served.add(log.window(1, 0).row("c1", "east", 999_600).commit());
     start(served.gateway.url(), "c1", "1002000", "--surge", "100");
