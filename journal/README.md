@@ -45,6 +45,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The peek: probe for names instead of walking the event](peek.md)
 - [The scan's data: a gate beside each key](scan-layout.md)
 - [Validating JSON with vectors: an event in each lane](vector-json.md)
+- [Matching JSON against the shapes of earlier events](shape-matching.md)
 - [Scanning a block at a time, and the distance left to the floor](block-scan.md)
 - [The inputs that nobody had timed](dear-inputs.md)
 - [A fetch client of Weir's own](fetch-client.md)

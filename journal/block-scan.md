@@ -21,7 +21,7 @@ Partials had the same checksum on JDK 17 and 25 in every run. The new builds inc
 | Many shapes, sampling | 3,166, 3,213, 3,530 | 967, 1,070, 1,254 | 975, 1,065, 1,075 | 0.33 |
 | 1 to 3 KB, exact | 4,900, 5,533, 6,305 | 5,032, 5,266, 6,869 | 2,940, 3,125, 3,566 | 0.56 |
 
-**On JDK 17, sampling plain JSON is 2 to 11% dearer than it was.** It probably pays for the look ahead and gets no block peek, which needs `VectorMask.toLong`. That is not fixed.
+**On JDK 17, sampling plain JSON is 2 to 11% dearer than it was.** It probably pays for the look ahead and gets no block peek, which needs `VectorMask.toLong`. That was [fixed later](shape-matching.md).
 
 ## The peek
 

@@ -45,4 +45,4 @@ It now begins as a node starts and does not wait for idle CPU. A node under load
 ## Left
 
 Of 240 ns, classes take 40, the grammar 70, listing and matching names 60, and reading fields 40. The scalar half is what stands between this and the spike.
-`weir recount` and `weir bill` scan by blocks, but their own process has no vector module. Flink's deserializer is handed one record at a time, so it gets only the quicker reading of fields.
+Regular events now go to [a matcher of shapes](shape-matching.md), which also serves `weir recount`, `weir bill` and Flink.

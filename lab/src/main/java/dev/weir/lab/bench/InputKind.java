@@ -18,7 +18,7 @@ enum InputKind {
   GZIP(820_000, 440_000, JSON, "--keys=hashed --campaigns=41 --compression=gzip"),
   /** A producer's default batches, read over TLS. */
   DEFAULTS(330_000, 330_000, JSON, "--keys=none --campaigns=41 --compression=none --batch=33"),
-  MANY_SHAPES(550_000, 180_000, ValueFormat.MANY_SHAPES, "--keys=hashed --campaigns=41"),
+  MANY_SHAPES(480_000, 180_000, ValueFormat.MANY_SHAPES, "--keys=hashed --campaigns=41"),
   LARGE(200_000, 100_000, ValueFormat.LARGE, "--keys=none --campaigns=41 --batch=100"),
   SMALL_BATCHES(100_000, 100_000, JSON, "--keys=hashed --campaigns=41 --batch=5");
 
