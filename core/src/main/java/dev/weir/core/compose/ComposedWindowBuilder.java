@@ -53,9 +53,10 @@ final class ComposedWindowBuilder {
       PaneInputCounts drawnOn,
       PaneInputCounts during,
       PaneInputCounts sinceLast) {
-    List<Bound> unseen = mostOfAny(totals.others(), drawnOn.missing);
+    MissingEvents missing = MissingEvents.of(columns, drawnOn);
+List<Bound> unseen = mostOfAny(totals.others(), missing);
     SignedSumAnswer whole = SignedSumAnswer.of(columns.job, unlistedOf(totals, unseen, drawnOn));
-    List<HavingAndTopNSelector.Candidate> candidates = candidates(totals.groups(), drawnOn.missing);
+    List<HavingAndTopNSelector.Candidate> candidates = candidates(totals.groups(), missing);
     PostAggregateEvaluator ofUnseen = measures.evaluator(null, unseen);
     var rows =
         new ComposedRows(
@@ -64,7 +65,7 @@ final class ComposedWindowBuilder {
       selector.select(
           candidates, Optional.of(ofUnseen).filter(row -> unseen.get(0).high() > 0), rows::add);
     } else {
-      addAll(totals.groups(), candidates, drawnOn.missing, rows);
+      addAll(totals.groups(), candidates, missing, rows);
     }
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new LinkedHashMap<>();
@@ -110,17 +111,17 @@ final class ComposedWindowBuilder {
   }
 
   /** Bounds that hold for any one of the groups that have no row. */
-  private List<Bound> mostOfAny(List<GroupTotalOverPanes> others, double eventsMissing) {
+  private List<Bound> mostOfAny(List<GroupTotalOverPanes> others, MissingEvents missing) {
     double[] most = new double[columns.measures()];
     for (GroupTotalOverPanes other : others) {
-      List<Bound> bounds = other.bounds(eventsMissing);
+      List<Bound> bounds = other.bounds(missing);
       for (int measure : columns.sums) {
         most[measure] = Math.max(most[measure], bounds.get(measure).high());
       }
     }
     GroupTotalOverPanes any = new GroupTotalOverPanes(columns, 0);
     any.allowFor(new AbsentGroupAllowance(columns, measure -> most[measure], false));
-    return any.bounds(eventsMissing);
+    return any.bounds(missing);
   }
 
   /** The window as a merger would give it if it were one pane, but without its rows. */
@@ -138,11 +139,11 @@ final class ComposedWindowBuilder {
 
   /** Each is made when it is asked for, since all of them together would be too large. */
   private List<HavingAndTopNSelector.Candidate> candidates(
-      PaneTotals groups, double eventsMissing) {
+      PaneTotals groups, MissingEvents missing) {
     return new AbstractList<>() {
       @Override
       public HavingAndTopNSelector.Candidate get(int number) {
-        List<Bound> bounds = groups.get(number).bounds(eventsMissing);
+        List<Bound> bounds = groups.get(number).bounds(missing);
         return new HavingAndTopNSelector.Candidate(
             measures.evaluator(groups.key(number), bounds), bounds.get(0).low() > 0);
       }
@@ -158,12 +159,12 @@ final class ComposedWindowBuilder {
   private void addAll(
       PaneTotals groups,
       List<HavingAndTopNSelector.Candidate> candidates,
-      double eventsMissing,
+      MissingEvents missing,
       ComposedRows rows) {
     boolean isSimple = measures.hasOnlyMeasures() && !selector.selects();
     IntFunction<ComposedRows.Finished> rowOrNull =
         isSimple
-            ? n -> rows.finish(measures.columnsOf(groups.get(n), eventsMissing), false)
+            ? n -> rows.finish(measures.columnsOf(groups.get(n), missing), false)
             : n -> selector.passing(candidates.get(n)).map(rows::finish).orElse(null);
     GroupNames names = groups.names();
     rows.rows().names().reserve(names.size(), isSimple ? names.start(names.size()) : 0);

@@ -241,21 +241,21 @@ final class GroupTotalOverPanes {
   /**
    * A bound for each measure.
    *
-   * @param eventsMissing of the panes; infinite if even their number is unknown
+   * @param missing of the panes
    */
-  List<Bound> bounds(double eventsMissing) {
+  List<Bound> bounds(MissingEvents missing) {
     if (lost(0) == 0) {
-      return boundsOfHeld(eventsMissing);
+      return boundsOfHeld(missing);
     }
     GroupTotalOverPanes wider = copy();
     wider.allowFor(
         new AbsentGroupAllowance(columns, m -> columns.disclosable(lost(0), m, lost(m)), false));
-    return wider.boundsOfHeld(eventsMissing);
+    return wider.boundsOfHeld(missing);
   }
 
   /** The same without what it {@linkplain #mayHaveLost may have lost}. */
-  List<Bound> boundsOfHeld(double eventsMissing) {
-    boolean isExact = eventsMissing == 0 && isPlain();
+  List<Bound> boundsOfHeld(MissingEvents missing) {
+    boolean isExact = missing.all() == 0 && isPlain();
     double[] all = table.sums.copyOf(first, isExact ? 0 : columns.measures());
     Bound[] bounds = new Bound[columns.measures()];
     for (int measure : columns.sums) {
@@ -263,7 +263,8 @@ final class GroupTotalOverPanes {
         bounds[measure] = Bound.exact(value(measure));
         continue;
       }
-      BoundAccumulator.addAllowance(all, measure, allowance(measure));
+      double eventsMissing = missing.of(measure);
+BoundAccumulator.addAllowance(all, measure, allowance(measure));
       if (Double.isInfinite(eventsMissing)) {
         BoundAccumulator.addCeiling(all, measure, eventsMissing);
       }
@@ -279,15 +280,14 @@ final class GroupTotalOverPanes {
       Bound top = bounds[ratio.top()];
       Bound bottom = bounds[ratio.bottom()];
       Bound divided = Double.isNaN(bottom.low()) ? Bound.UNDEFINED : top.over(bottom);
-      boolean errTogether = !top.isExact() && !bottom.isExact() && eventsMissing == 0;
+      boolean errTogether = !top.isExact() && !bottom.isExact() && missing.all() == 0;
       bounds[ratio.measure()] =
           errTogether ? narrowed(divided, i, all, bottom.estimate()) : divided;
     }
     for (int i = 0; i < table.others.length; i++) {
-      GroupTotalOverPanes total = this;
-      if (Double.isInfinite(eventsMissing)) {
+      GroupTotalOverPanes total = this; if (Double.isInfinite(missing.all())) {
         total = copy();
-        total.table.others[i].allowForUnseen(total.row, eventsMissing);
+        total.table.others[i].allowForUnseen(total.row, missing.all());
       }
       bounds[columns.others[i]] = total.table.others[i].bound(total.row);
     }

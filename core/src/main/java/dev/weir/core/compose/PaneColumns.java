@@ -100,6 +100,11 @@ final class PaneColumns {
     return compiled.valuesIn(query.measures().get(measure).numerator()).isPresent();
   }
 
+  /** Whether each source that the query reads can add to a sum. */
+  boolean isFedByEverySource(int measure) {
+    return job.isFedByEverySource(query, query.measures().get(measure).numerator());
+  }
+
   double cap(int measure) {
     return job.mostPerEvent(query.measures().get(measure).numerator());
   }

@@ -79,8 +79,11 @@ final class PaneInputCounts {
       all.extendBy(result.edges()); // Shards have the same, unless one did not know them.
       all.obstacle = all.obstacle.or(pane::obstacle);
       Optional<Result.Answer> answer = pane.answerTo(columns.query.name());
-      if (answer.isEmpty() || result.eventsMissing().isEmpty()) {
+      if (answer.isEmpty()) {
         all.missUncounted();
+      } else if (result.eventsMissing().isEmpty()) {
+        all.missing = Double.POSITIVE_INFINITY; // The answer says which measures that leaves open.
+        all.reasons.add(Result.Reason.MISSING_INPUT);
       } else {
         all.missing = Math.max(all.missing, (double) result.eventsMissing().getAsLong());
       }

@@ -339,7 +339,7 @@ final class SliceTotals {
         firstNew,
         row -> other.groups.get(row).shard(),
         (row, total) -> total.add(other.groups.get(row)));
-    forEachRefused(batch, row -> dropped.refuse(other.groups.get(row).bounds(0)));
+    forEachRefused(batch, row -> dropped.refuse(other.groups.get(row).bounds(MissingEvents.NONE)));
     forEachGroupOutside(
         batch,
         number -> {

@@ -91,9 +91,9 @@ final class StatedMeasures {
   }
 
   /** A group's columns, as the {@link #evaluator} gives them but with fewer fractions. */
-  Bound[] columnsOf(GroupTotalOverPanes total, double eventsMissing) {
+  Bound[] columnsOf(GroupTotalOverPanes total, MissingEvents missing) {
     Bound[] found = new Bound[ofColumns.length];
-    boolean isPlain = eventsMissing == 0 && total.isPlain();
+    boolean isPlain = missing.all() == 0 && total.isPlain();
     List<Bound> bounds = null;
     for (int column = 0; column < found.length; column++) {
       Source source = ofColumns[column];
@@ -102,7 +102,7 @@ final class StatedMeasures {
         found[column] = exactly(source, total.value(source.top()), bottom);
       }
       if (found[column] == null) {
-        bounds = bounds == null ? total.bounds(eventsMissing) : bounds;
+        bounds = bounds == null ? total.bounds(missing) : bounds;
         found[column] = columnOf(source, bounds);
       }
     }

@@ -191,6 +191,12 @@ public record Job(
         .anyMatch(source -> Sources.has(sourcesOf(query), source));
   }
 
+  /** Whether each source that a query reads can add to one of its aggregates. */
+  public boolean isFedByEverySource(Query query, Aggregate aggregate) {
+    SourceReach reach = new SourceReach(sources, fields);
+    return reach.of(query.where(), aggregate) == reach.of(query.where());
+  }
+
   /** The set of sources that a query reads. */
   public long sourcesOf(Query query) {
     return new SourceReach(sources, fields).of(query.where());

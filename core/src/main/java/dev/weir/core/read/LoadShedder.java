@@ -263,6 +263,11 @@ final class LoadShedder {
   Turn plan(PartitionCursor cursor, double fit, long nowMs) {
     double fetchable = Math.min(fit, cursor.timeShare.mostEfficiency) * quota(cursor);
     double quota = Math.max(fetchable, leastOffsets(cursor, LEAST_BATCHES));
+    if (cursor.timeShare.isLight && Math.min(fit, cursor.timeShare.mostEfficiency) >= 1) {
+      // However long the others' turns have taken, it catches up. Only its broker can make it skip.
+      long owed = 1 + (long) (quota + lagMs(cursor, nowMs) * cursor.eventsPerSecond() / 1e3);
+      return new Turn(owed, owed);
+    }
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
@@ -298,9 +303,9 @@ final class LoadShedder {
    * make good.
    */
   private double skipsBelow(PartitionCursor cursor, long nowMs) {
-    if (cursor.timeShare.isLight) { // It has all the CPU it needs, so only its broker can be slow.
-      return lagMs(cursor, nowMs) > 2.0 * (double) schedule.readerLagMs() ? SURELY_SHORT : 0;
-    }
+    if (cursor.timeShare.isLight) {
+return SURELY_SHORT;
+}
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
       return WORTH_SKIPPING;
     }

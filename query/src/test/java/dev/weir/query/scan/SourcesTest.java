@@ -1,5 +1,9 @@
 package dev.weir.query.scan;
 
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.PaneResult;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,6 +84,7 @@ class SourcesTest {
               new Text("{'campaign':'b','shop':'s2','price':1}")));
 
   private final Random random = new Random(5);
+private long paneMs;
 
   private record Keyed(String text, String json) implements Written {
     @Override
@@ -207,6 +212,27 @@ class SourcesTest {
   }
 
   @Test
+  void aComposedWindowTooTakesNoAllowanceForASourceThatCannotAddToAMeasure() {
+    Job job = job(PACING.replace(WINDOW, "HOP(INTERVAL '10' SECOND, INTERVAL '20' SECOND)"));
+    CompiledJob compiled = new CompiledJob(job);
+    Composer composer = new Composer(compiled, 1, 0);
+    List<ComposedWindow> windows = new ArrayList<>();
+
+    for (int pane = 0; pane < 2; pane++) {
+      paneMs = pane * job.windowLengthMs();
+      byte[] sent = PaneResult.of(window(job, FEW, 1, pane, 0)).toBytes();
+      windows.addAll(composer.add(List.of(PaneResult.parse(compiled, sent).orElseThrow())));
+    }
+
+    Result.Answer both = windows.get(windows.size() - 1).answer();
+    Result.Row ofA = both.rows().stream().filter(row -> row.group().contains("a")).findAny().orElseThrow();
+    assertThat(both.reasons()).contains(Result.Reason.MISSING_INPUT);
+    assertThat(ofA.measures().subList(0, 2)).containsExactly(Bound.exact(80), Bound.exact(4));
+    assertThat(ofA.measures().get(2).low()).isEqualTo(1);
+    assertThat(ofA.measures().get(2).high()).isInfinite();
+  }
+
+  @Test
   void anInvalidEventCountsOnlyForTheQueriesOfItsSourceAndByItsKey() {
     Job job = job(PACING, OF_WINS);
 
@@ -299,7 +325,7 @@ class SourcesTest {
     var sums =
         new WindowSums(compiled, PartialSelection.of(partials), keeps.length, Pipeline.AMPLE);
     var evidence = new SamplePlanner(compiled).priorEvidence(sums, OutlierMemory.EMPTY, true);
-    return ResultBuilder.result(compiled, 0, 0, sums, evidence);
+    return ResultBuilder.result(compiled, paneMs, 0, sums, evidence);
   }
 
   private Partial scan(BatchScanner.Setup setup, int partition, EventBatch all, double keep) {

@@ -21,6 +21,11 @@ final class FlaggedBoundWidthCheck {
 
   static void check(Job job, PublishedWindow answer, BreachTally breaches) {
     List<ResultColumn> columns = answer.query().columns();
+    // A window does not say which of its sources the missing events are of.
+    List<Boolean> mustHaveRoom =
+        columns.stream()
+            .map(c -> c.isAdditive() && job.isFedByEverySource(answer.query(), c.measure().orElseThrow().numerator()))
+            .toList();
     for (PublishedWindow.Shard shard : answer.shards()) {
       double missing =
           shard.closings.stream().mapToDouble(FlaggedBoundWidthCheck::missing).max().orElse(0);
@@ -28,7 +33,7 @@ final class FlaggedBoundWidthCheck {
         for (int i = 0; i < columns.size(); i++) {
           ResultColumn measure = columns.get(i);
           PublishedBound bound = row.measures().get(i);
-          if (measure.isAdditive()
+          if (mustHaveRoom.get(i)
               && EstimateAndBoundChecks.meetsTarget(bound, answer.query())
               && !(bound.high() - bound.low()
                   >= (1 - TOLERANCE) * missing * cap(job, measure.measure().orElseThrow()))) {
