@@ -42,6 +42,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Windows by arrival, for a topic that producers stamp](windows-by-arrival.md)
 - [When is a cut exact?](uncertain-cuts.md)
 - [Numbering the partitions of several topics](partition-numbers.md)
+- [Several topics in one job](several-sources.md)
 - [The peek: probe for names instead of walking the event](peek.md)
 - [The scan's data: a gate beside each key](scan-layout.md)
 - [Validating JSON with vectors: an event in each lane](vector-json.md)

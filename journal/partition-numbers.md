@@ -17,3 +17,4 @@ Fetches, searches, cuts, the group's assignment and checkpoints go through it. `
 **Left for when a job can name several topics.** The manifest and each decision hold one topic id. The watchers of settings, transactions,
 partition counts and losses each watch one topic. With closed runs, `numberOf` throws for a partition that was added since, so
 someone must append to the table before metadata about that partition is used.
+[That was done](several-sources.md) by running one of each for every topic.

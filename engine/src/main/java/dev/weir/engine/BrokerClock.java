@@ -39,7 +39,7 @@ public final class BrokerClock implements LogClock {
   private static final long SILENCE_MS = 2000;
   private static final long SLOW_MS = 1000;
 
-  private final List<String> inputTopics;
+  private volatile List<String> inputTopics;
 
   private final BrokerClient brokers;
   private final BrokerClockProbe clockProbe;
@@ -67,6 +67,11 @@ public final class BrokerClock implements LogClock {
     brokers = new BrokerClient(kafka, topics.clock());
     clockProbe = new BrokerClockProbe(brokers);
     assigner = new ClockPartitionAssigner(admin, topics);
+  }
+
+  @Override
+  public void follow(List<String> topics) {
+    inputTopics = topics;
   }
 
   @Override

@@ -24,6 +24,9 @@ public interface LogClock extends WorkerThread.Task {
   /** From now on, windows may end at any multiple of this length. For any thread. */
   default void readEvery(long lengthMs) {}
 
+  /** From now on, windows close on the clocks of these topics' leaders. For any thread. */
+  default void follow(List<String> inputTopics) {}
+
   /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
   void awaitFirstReading();
 }

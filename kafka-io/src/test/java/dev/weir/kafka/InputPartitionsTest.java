@@ -41,4 +41,22 @@ class InputPartitionsTest {
     assertThat(JsonRecords.read(JsonRecords.write(ONE), InputPartitions.class)).isEqualTo(ONE);
     assertThat(JsonRecords.read(JsonRecords.write(TWO), InputPartitions.class)).isEqualTo(TWO);
   }
+
+  @Test
+  void rivalAdditionsAreSettledByTheirOrderAndRepeatingThemChangesNothing() {
+    InputPartitions base = InputPartitions.of("a").covering(Map.of("a", 2, "b", 1), 70L);
+    InputPartitions moreOfB = base.covering(Map.of("b", 2));
+    InputPartitions moreOfA = base.covering(Map.of("a", 3));
+
+    InputPartitions settled = InputPartitions.of("a").after(base).after(moreOfB).after(moreOfA);
+
+    assertThat(settled.upTo(5))
+        .map(Object::toString)
+        .containsExactly("a-0", "a-1", "b-0", "b-1", "a-2");
+    assertThat(settled.after(InputPartitions.of("a")).after(moreOfA).after(base))
+        .isEqualTo(settled);
+    assertThat(base.after(settled)).isEqualTo(settled);
+    assertThat(settled.joinedMs("a")).isNull();
+    assertThat(settled.joinedMs("b")).isEqualTo(70);
+  }
 }

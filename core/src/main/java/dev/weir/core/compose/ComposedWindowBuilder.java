@@ -54,7 +54,7 @@ final class ComposedWindowBuilder {
       PaneInputCounts during,
       PaneInputCounts sinceLast) {
     MissingEvents missing = MissingEvents.of(columns, drawnOn);
-List<Bound> unseen = mostOfAny(totals.others(), missing);
+    List<Bound> unseen = mostOfAny(totals.others(), missing);
     SignedSumAnswer whole = SignedSumAnswer.of(columns.job, unlistedOf(totals, unseen, drawnOn));
     List<HavingAndTopNSelector.Candidate> candidates = candidates(totals.groups(), missing);
     PostAggregateEvaluator ofUnseen = measures.evaluator(null, unseen);

@@ -32,7 +32,8 @@ final class DroppedGroups {
 
   /** Takes a group that was held, and whose total says what it may have lost before that. */
   void evict(GroupTotalOverPanes total) {
-    AbsentGroupAllowance own = AbsentGroupAllowance.upTo(columns, total.boundsOfHeld(MissingEvents.NONE), false);
+    AbsentGroupAllowance own =
+        AbsentGroupAllowance.upTo(columns, total.boundsOfHeld(MissingEvents.NONE), false);
     for (int measure : columns.sums) {
       together[measure] += own.most(measure);
       ofAnyOne[measure] = Math.max(ofAnyOne[measure], own.most(measure) + total.lost(measure));

@@ -264,7 +264,7 @@ final class GroupTotalOverPanes {
         continue;
       }
       double eventsMissing = missing.of(measure);
-BoundAccumulator.addAllowance(all, measure, allowance(measure));
+      BoundAccumulator.addAllowance(all, measure, allowance(measure));
       if (Double.isInfinite(eventsMissing)) {
         BoundAccumulator.addCeiling(all, measure, eventsMissing);
       }
@@ -285,7 +285,8 @@ BoundAccumulator.addAllowance(all, measure, allowance(measure));
           errTogether ? narrowed(divided, i, all, bottom.estimate()) : divided;
     }
     for (int i = 0; i < table.others.length; i++) {
-      GroupTotalOverPanes total = this; if (Double.isInfinite(missing.all())) {
+      GroupTotalOverPanes total = this;
+      if (Double.isInfinite(missing.all())) {
         total = copy();
         total.table.others[i].allowForUnseen(total.row, missing.all());
       }

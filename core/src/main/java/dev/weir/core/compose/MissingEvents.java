@@ -1,14 +1,15 @@
 package dev.weir.core.compose;
 
-import java.util.stream.Collectors;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * The events that a run of panes is missing, as each measure must allow for them.
  *
  * @param all infinite if even their number is unknown
- * @param spared the measures whose rows' own bounds are enough, since some sources cannot add to them
+ * @param spared the measures whose rows' own bounds are enough, since some sources cannot add to
+ *     them
  */
 record MissingEvents(double all, Set<Integer> spared) {
   static final MissingEvents NONE = new MissingEvents(0, Set.of());

@@ -3,16 +3,20 @@ package dev.weir.core.compose;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.SourceJobs;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.Validity;
 import dev.weir.core.job.WindowSpec;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A query as one version of its job has it. A plain query counts as composed of single panes. */
@@ -53,13 +57,22 @@ record QueryVersion(Job job, Query query) {
 
   /** Whether both take the same events to be valid. */
   boolean readsTheSameAs(QueryVersion other) {
-    return membersRead().equals(other.membersRead())
-        && job.encoding().equals(other.job.encoding())
+    return readings().equals(other.readings())
         && job.rules().isBeforeFormat4() == other.job.rules().isBeforeFormat4();
   }
 
-  private Set<Field> membersRead() {
-    return new Validity(job).membersReadBy(query);
+  /** How it reads one source. */
+  private record Reading(Set<Field> members, Encoding encoding) {}
+
+  private List<Reading> readings() {
+    Job alone = job.with(List.of(query), job.labelsPerStratum());
+    return IntStream.range(0, job.sources().count())
+        .filter(source -> Sources.has(job.sourcesOf(query), source))
+        .mapToObj(source -> SourceJobs.of(alone, source))
+        .map(
+            its ->
+                new Reading(new Validity(its).membersReadBy(its.queries().get(0)), its.encoding()))
+        .toList();
   }
 
   /** Its own aggregate that means the same as one of another version's. */

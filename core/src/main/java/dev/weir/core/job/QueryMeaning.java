@@ -148,7 +148,18 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
             .computation()
             .flatMap(computed -> computed.formula().meaning(input -> describe(job, input)))
             .orElseGet(() -> byName(job, field));
-    return what + field.type() + field.scale();
+    return what + otherPaths(job, index) + field.type() + field.scale();
+  }
+
+  /** Where any of several sources has a member, if that is not where the first has it. */
+  private static String otherPaths(Job job, int index) {
+    return job.sources().list().stream()
+        .filter(
+            source -> index < source.columns().size() && !source.columns().get(index).isConstant())
+        .map(source -> source.fields().get(source.columns().get(index).field()).path())
+        .filter(path -> !path.equals(job.fields().get(index).path()))
+        .map(List::toString)
+        .collect(joining());
   }
 
   /** A looked-up field is named by its column or its table, and depends on its inputs too. */

@@ -304,8 +304,8 @@ final class LoadShedder {
    */
   private double skipsBelow(PartitionCursor cursor, long nowMs) {
     if (cursor.timeShare.isLight) {
-return SURELY_SHORT;
-}
+      return SURELY_SHORT;
+    }
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
       return WORTH_SKIPPING;
     }

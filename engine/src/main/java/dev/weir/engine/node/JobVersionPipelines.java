@@ -169,6 +169,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
             .reduce(BigInteger.ZERO, BigInteger::gcd)
             .longValue();
     node.clock().readEvery(paneMs);
+    node.clock().follow(history.inputTopics());
 
     for (JobManifest version : wanted) {
       if (running.stream().noneMatch(each -> each.context().manifest().equals(version))) {

@@ -1,13 +1,12 @@
 package dev.weir.query.scan;
 
-import dev.weir.core.compose.ComposedWindow;
-import dev.weir.core.compose.Composer;
-import dev.weir.core.compose.PaneResult;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
@@ -84,7 +83,7 @@ class SourcesTest {
               new Text("{'campaign':'b','shop':'s2','price':1}")));
 
   private final Random random = new Random(5);
-private long paneMs;
+  private long paneMs;
 
   private record Keyed(String text, String json) implements Written {
     @Override
@@ -135,6 +134,20 @@ private long paneMs;
                 bound ->
                     String.format(Locale.ROOT, "%.4f", bound.estimate()).replaceAll("\\.?0+$", ""))
             .collect(Collectors.joining(",", "=", ""));
+  }
+
+  @Test
+  void sourcesMayDifferInFormat() {
+    String avro =
+        "topic: c\n    format: avro\n    schema: '{\"type\":\"record\",\"name\":\"C\",\"fields\":[{\"name\":\"g\",\"type\":\"string\"},{\"name\":\"cost\",\"type\":\"long\"}]}'";
+    Job job = numbered(JobFile.parse(SOURCES.replace("topic: c", avro) + queries(PACING)));
+    Written click = new Text("\2a\4"); // The text a, and then the number 2.
+
+    Result result = window(job, List.of(FEW.get(0), List.of(click), List.of()), 1, 1, 1);
+
+    assertThat(result.answers().get(0).rows())
+        .map(SourcesTest::text)
+        .containsExactlyInAnyOrder("a=40,2,1,0.5", "b=5,1,0,0");
   }
 
   @Test
@@ -225,7 +238,8 @@ private long paneMs;
     }
 
     Result.Answer both = windows.get(windows.size() - 1).answer();
-    Result.Row ofA = both.rows().stream().filter(row -> row.group().contains("a")).findAny().orElseThrow();
+    Result.Row ofA =
+        both.rows().stream().filter(row -> row.group().contains("a")).findAny().orElseThrow();
     assertThat(both.reasons()).contains(Result.Reason.MISSING_INPUT);
     assertThat(ofA.measures().subList(0, 2)).containsExactly(Bound.exact(80), Bound.exact(4));
     assertThat(ofA.measures().get(2).low()).isEqualTo(1);
@@ -296,7 +310,10 @@ private long paneMs;
   }
 
   private static Job job(String... sql) {
-    Job job = JobFile.parse(SOURCES + queries(sql));
+    return numbered(JobFile.parse(SOURCES + queries(sql)));
+  }
+
+  private static Job numbered(Job job) {
     return job.numberedBy(
         new Sources.Numbering() {
           @Override

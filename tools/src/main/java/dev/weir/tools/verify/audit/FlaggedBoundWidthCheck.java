@@ -24,7 +24,11 @@ final class FlaggedBoundWidthCheck {
     // A window does not say which of its sources the missing events are of.
     List<Boolean> mustHaveRoom =
         columns.stream()
-            .map(c -> c.isAdditive() && job.isFedByEverySource(answer.query(), c.measure().orElseThrow().numerator()))
+            .map(
+                c ->
+                    c.isAdditive()
+                        && job.isFedByEverySource(
+                            answer.query(), c.measure().orElseThrow().numerator()))
             .toList();
     for (PublishedWindow.Shard shard : answer.shards()) {
       double missing =
