@@ -43,3 +43,14 @@ Recounting the thinnest windows first was not built: that backlog is 24 CPU-seco
 
 It now asks for the latest window's own total. While that window's upper arm is over 0.25% of the budget it lowers its share in proportion, but not below a fifth, which in a fivefold burst is its usual pace.
 Unlike [sitting out](pacing-bot.md), that never stops it. A day's budget is 144 times the trial's, so a real bot would hardly ever be slowed. It cannot foresee a burst's first window.
+
+## The result
+
+One run had both changes. Its node and generator shared two crowded cores, and three in the burst, which reached 619,000 events a second and was read at 16%.
+It ended at **96.82, 96.78, 95.05**, 97.24, 98.10 and 97.19%, so **the floor is still missed**. Nothing was overspent, and every total held the truth. Upper arms were 2.3 to 4.3%.
+The tree now has only the bot's change, which was not run by itself. The change to the backlog is in `2a9cb05e9`.
+
+After the burst the arms were 1.4 to 2.8%, much of that from its first window. The worst campaign then got 2.6 points more from the outage's first window: an estimate of 0.13% of its budget, and one region with an arm of 3%.
+What would help next is a recount of that one window, which takes 2 CPU-seconds, or a phantom that does not grow with a window's thinnest range.
+
+An earlier attempt was void: other work starved its generator, which gave up after two minutes.

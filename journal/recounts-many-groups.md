@@ -35,6 +35,7 @@ One node had all roles on one core of a crowded machine, with 328 groups, repeti
 |---|--:|--:|--:|--:|--:|
 | Before | 400,000 | 0.35 to 0.47 | 0.25 | 350 to 700 ns | 303 s |
 | Three quarters, and a smaller correction | 500,000 | 0.38 to 0.65 | 0.10 to 0.19 | 330 to 710 ns | 193 s |
+| The whole correction, after a burst of only 30 s | 500,000 | 0.53 to 0.56 | 0.09 to 0.12 | 380 to 500 ns | 63 s |
 
 No live window was late or inexact meanwhile. The cost of an event followed the neighbours' load, so the times compare badly, and the idle share is the better guide.
 
@@ -43,3 +44,5 @@ No live window was late or inexact meanwhile. The cost of an event followed the 
 With its totals in columns, it already billed a million groups on four threads in its 1 GB. But each of up to 16 threads had a table of all
 groups. A thread now hands its totals over at 131,072 groups, and the heap may grow to half of the machine.
 Three million events in a million groups took 32.5 s of CPU against 34.4, with the same CSV (one run each). So that is no gain in speed; it only lifts the limit on memory.
+
+On one crowded core, a million groups and 50 s of 100,000 events/s took 31 s, with a line of progress, and every row equalled the producer's own sums (one run).
