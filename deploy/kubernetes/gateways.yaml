@@ -19,6 +19,12 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       topologySpreadConstraints:
         - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway # So that a lost zone's pods start in the others.
+          matchLabelKeys: [pod-template-hash]
+          labelSelector:
+            matchLabels: {app: weir, role: gateway}
+        - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
@@ -32,12 +38,17 @@ spec:
             - --bootstrap=$(KAFKA_BOOTSTRAP)
             - --kafka-config=/etc/weir/kafka/kafka.properties
             - --job=/etc/weir/job/job.yaml
+            - --zone=$(ZONE)
             - --data-dir=/var/lib/weir
             - --monitoring-host=0.0.0.0
             - --monitoring-port=9404
             - --http-host=0.0.0.0
             - --http-port=8080
             - --jwt-secret-file=/etc/weir/auth/jwt-secret
+          env:
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           envFrom:
             - configMapRef: {name: weir-kafka}
           ports:

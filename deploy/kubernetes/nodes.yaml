@@ -20,6 +20,12 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       topologySpreadConstraints:
         - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway # So that a lost zone's pods start in the others.
+          matchLabelKeys: [pod-template-hash]
+          labelSelector:
+            matchLabels: {app: weir, role: node}
+        - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
@@ -33,9 +39,14 @@ spec:
             - --bootstrap=$(KAFKA_BOOTSTRAP)
             - --kafka-config=/etc/weir/kafka/kafka.properties
             - --job=/etc/weir/job/job.yaml
+            - --zone=$(ZONE)
             - --data-dir=/var/lib/weir
             - --monitoring-host=0.0.0.0
             - --monitoring-port=9404
+          env:
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           envFrom:
             - configMapRef: {name: weir-kafka}
           ports:

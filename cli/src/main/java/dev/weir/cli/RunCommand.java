@@ -64,6 +64,14 @@ final class RunCommand implements Callable<Integer> {
   private List<Node.Role> roles;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "Where the node runs, as brokers there have it in broker.rack. It then reads partitions"
+              + " that are led there. Default: client.rack in --kafka-config.")
+  private String zone = "";
+
+  @Option(
       names = "--cpus",
       paramLabel = "N",
       description = "The CPU that the whole process may use. Default: what the system grants it.")
@@ -106,6 +114,7 @@ final class RunCommand implements Callable<Integer> {
             job != null,
             name(),
             EnumSet.copyOf(roles),
+            zone.isBlank() ? settings.rack() : zone.strip(),
             cpus,
             exact,
             heap,

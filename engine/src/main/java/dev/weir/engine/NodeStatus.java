@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  * @param fetchQuotas by the address of each broker whose quota holds it up: the bytes of input that
  *     it may fetch a second
  * @param input what it has found out about the input; nothing from an older version
+ * @param zone empty if it names none
+ * @param cpusNeeded see {@link CpuNeed}; 0 from an older version
  */
 public record NodeStatus(
     String node,
@@ -55,11 +57,14 @@ public record NodeStatus(
     int asksFor,
     long heapBytes,
     Map<String, Long> fetchQuotas,
-    InputFindings input) {
+    InputFindings input,
+    String zone,
+    double cpusNeeded) {
 
-  /** An older version sends no quotas or findings. */
+  /** An older version sends no quotas, findings or zone. */
   public NodeStatus {
     fetchQuotas = fetchQuotas == null ? Map.of() : fetchQuotas;
+    zone = Objects.requireNonNullElse(zone, "");
     input = Objects.requireNonNullElse(input, InputFindings.NONE);
   }
 
@@ -74,7 +79,13 @@ public record NodeStatus(
             .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
         && fetchQuotas.values().stream().allMatch(Objects::nonNull)
         && DoubleStream.of(
-                cpus, cpusUsed, eventsPerSecond, exactCapacity, exactThroughput, scanThroughput)
+                cpus,
+                cpusUsed,
+                cpusNeeded,
+                eventsPerSecond,
+                exactCapacity,
+                exactThroughput,
+                scanThroughput)
             .allMatch(figure -> figure >= 0 && Double.isFinite(figure));
   }
 }

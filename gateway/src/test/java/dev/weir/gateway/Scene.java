@@ -154,7 +154,9 @@ final class Scene implements AutoCloseable {
         0,
         1 << 30,
         Map.of(),
-        InputFindings.NONE);
+        InputFindings.NONE,
+        "",
+        0);
   }
 
   @Override

@@ -103,6 +103,11 @@ public final class KafkaSettings {
     return fromUser.getOrDefault("client.id", "weir").toString();
   }
 
+  /** The zone that the user says this program is in; empty if none. */
+  public String rack() {
+    return fromUser.getOrDefault("client.rack", "").toString().strip();
+  }
+
   /** The same cluster, entered at other addresses. */
   public KafkaSettings at(String otherBootstrap) {
     return new KafkaSettings(otherBootstrap, fromUser, spares);

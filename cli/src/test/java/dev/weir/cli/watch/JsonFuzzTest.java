@@ -91,7 +91,9 @@ class JsonFuzzTest {
             1,
             1 << 30,
             Map.of(),
-            InputFindings.NONE);
+            InputFindings.NONE,
+            "",
+            0);
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

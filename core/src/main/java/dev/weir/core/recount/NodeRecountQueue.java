@@ -6,13 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /**
  * What one node should read next for recounts. It takes the partitions that it reads live, which
  * are already shared out by capacity. Once the most urgent window has waited a while it also takes
  * that window's other partitions, at random, so that a busy or absent owner holds nothing up. Two
- * nodes may then read the same one, which wastes only spare CPU. One thread at a time.
+ * nodes may then read the same one, which wastes only spare CPU. A partition that is led in another
+ * zone is helped with last, and much later. One thread at a time.
  */
 public final class NodeRecountQueue {
 
@@ -27,16 +29,22 @@ public final class NodeRecountQueue {
 
   private static final long HELP_AFTER_MS = 5000;
 
+  private static final long HELP_ACROSS_ZONES_AFTER_MS = 30_000;
+
   /** After this long, a task that is still wanted has failed, or its report was lost. */
   private static final long REDO_AFTER_MS = 5000;
 
   private final RandomGenerator random;
+  private final IntPredicate isFar;
+  private final Map<Long, Long> askedSinceMs = new HashMap<>();
   private final Map<Task, Long> notBeforeMs = new HashMap<>();
   private List<RecountRequest> requests = List.of();
   private long heardMs;
   private long firstSinceMs;
 
-  public NodeRecountQueue(RandomGenerator random) {
+  /** {@code isFar} says whether a partition's leader is in another zone. */
+  public NodeRecountQueue(RandomGenerator random, IntPredicate isFar) {
+    this.isFar = isFar;
     this.random = random;
   }
 
@@ -46,6 +54,8 @@ public final class NodeRecountQueue {
     }
     requests = latest;
     heardMs = nowMs;
+    askedSinceMs.keySet().retainAll(latest.stream().map(RecountRequest::id).toList());
+    latest.forEach(request -> askedSinceMs.putIfAbsent(request.id(), nowMs));
     notBeforeMs.keySet().removeIf(task -> !isWanted(task));
   }
 
@@ -55,19 +65,33 @@ public final class NodeRecountQueue {
 
   /** Hands out a task, which no other thread gets until it is {@linkplain #ended ended}. */
   public Optional<Task> take(Set<Integer> ownPartitions, long nowMs) {
-    for (int rank = 0; rank < requests.size() && !isEmpty(nowMs); rank++) {
+    Optional<Task> task = isEmpty(nowMs) ? Optional.empty() : choose(ownPartitions, nowMs);
+    task.ifPresent(taken -> notBeforeMs.put(taken, Long.MAX_VALUE));
+    return task;
+  }
+
+  private Optional<Task> choose(Set<Integer> ownPartitions, long nowMs) {
+    for (int rank = 0; rank < requests.size(); rank++) {
       List<Task> free = free(requests.get(rank), nowMs);
       Optional<Task> task =
           free.stream().filter(each -> ownPartitions.contains(each.partition())).findFirst();
-      if (task.isEmpty() && rank == 0 && !free.isEmpty() && nowMs - firstSinceMs > HELP_AFTER_MS) {
-        task = Optional.of(free.get(random.nextInt(free.size())));
+      if (task.isEmpty() && rank == 0 && nowMs - firstSinceMs > HELP_AFTER_MS) {
+        task = anyOf(free.stream().filter(each -> !isFar.test(each.partition())).toList());
       }
       if (task.isPresent()) {
-        notBeforeMs.put(task.get(), Long.MAX_VALUE);
         return task;
       }
     }
-    return Optional.empty();
+    RecountRequest first = requests.get(0);
+    return nowMs - askedSinceMs.get(first.id()) > HELP_ACROSS_ZONES_AFTER_MS
+        ? anyOf(free(first, nowMs))
+        : Optional.empty();
+  }
+
+  private Optional<Task> anyOf(List<Task> tasks) {
+    return tasks.isEmpty()
+        ? Optional.empty()
+        : Optional.of(tasks.get(random.nextInt(tasks.size())));
   }
 
   private List<Task> free(RecountRequest request, long nowMs) {

@@ -19,7 +19,7 @@ class NodeRecountQueueTest {
                   List.of(new RecountRequest(1, 20, BOTH), new RecountRequest(2, 10, BOTH))))
           .orElseThrow();
 
-  private final NodeRecountQueue work = new NodeRecountQueue(new Random(1));
+  private final NodeRecountQueue work = new NodeRecountQueue(new Random(1), p -> false);
 
   @Test
   void aNodeTakesItsOwnPartitionsInTheOrderAskedAndEachOnce() {
@@ -28,6 +28,21 @@ class NodeRecountQueueTest {
     assertThat(work.take(Set.of(1), 0)).contains(new NodeRecountQueue.Task(1, 20, 1, BOTH.get(1)));
     assertThat(work.take(Set.of(1), 0)).contains(new NodeRecountQueue.Task(2, 10, 1, BOTH.get(1)));
     assertThat(work.take(Set.of(1), 0)).isEmpty();
+  }
+
+  @Test
+  void anotherZoneIsHelpedLastAndOnlyAfterHalfAMinute() {
+    var zoned = new NodeRecountQueue(new Random(1), partition -> partition == 1);
+    zoned.heard(REQUESTS, 0);
+    zoned.heard(REQUESTS, 6000);
+    assertThat(zoned.take(Set.of(), 6000).orElseThrow().partition()).isZero();
+    assertThat(zoned.take(Set.of(), 6000)).isEmpty();
+
+    zoned.heard(REQUESTS, 31_000);
+    assertThat(zoned.take(Set.of(0), 31_000))
+        .contains(new NodeRecountQueue.Task(2, 10, 0, BOTH.get(0)));
+    assertThat(zoned.take(Set.of(0), 31_000))
+        .contains(new NodeRecountQueue.Task(1, 20, 1, BOTH.get(1)));
   }
 
   @Test

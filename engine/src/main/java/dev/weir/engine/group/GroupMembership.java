@@ -7,6 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.CommittedCheckpointText;
+import dev.weir.engine.CpuNeed;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -31,7 +32,10 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidSessionTimeoutException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -59,6 +63,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private static final long POLL_IN_HANDOVER_MS = 40;
   private static final long HANDOVER_PATIENCE_MS = 2000;
   private static final int LONGEST_SESSION_MS = 60_000;
+  private static final long ZONES_EVERY_MS = 2500;
 
   /**
    * A node that never sheds waits longer for a handover, since overlapping partials would leave
@@ -79,8 +84,18 @@ public final class GroupMembership implements WorkerThread.Task {
     }
   }
 
-  /** What this node offers. */
-  public record Offer(double cpus, boolean reads, boolean merges, int sessionTimeoutMs) {}
+  /**
+   * What this node offers.
+   *
+   * @param zone empty if it names none
+   */
+  public record Offer(
+      double cpus,
+      boolean reads,
+      boolean merges,
+      int sessionTimeoutMs,
+      String zone,
+      CpuNeed need) {}
 
   private final NodeContext context;
   private final Offer offer;
@@ -106,6 +121,8 @@ public final class GroupMembership implements WorkerThread.Task {
   private long releaseAtMs = Long.MAX_VALUE;
   private long handedOverMs;
   private boolean committing;
+  private volatile LeaderZones leaders = LeaderZones.UNKNOWN;
+  private long zonesSeenMs;
   private final AtomicLong assignments = new AtomicLong();
 
   // Used only while this node is the group's leader.
@@ -203,12 +220,45 @@ public final class GroupMembership implements WorkerThread.Task {
         coldJoin.join(),
         generation,
         share.partitions(),
-        List.copyOf(share.seats().keySet()));
+        List.copyOf(share.seats().keySet()),
+        offer.zone(),
+        offer.need().cores());
   }
 
-  Map<String, WorkPlacement.Share> place(List<WorkPlacement.Member> members, int partitionCount) {
+  Map<String, WorkPlacement.Share> place(
+      List<WorkPlacement.Member> members, int partitionCount, Cluster cluster) {
     placedLast = true;
-    return balancer.place(members, partitionCount, plans.get().partitionEvents());
+    leaders = leaders.following(partitionCount, number -> cluster.leaderFor(at(number)));
+    return balancer.place(members, partitionCount, plans.get().partitionEvents(), leaders);
+  }
+
+  /** Whether a partition's leader is known to be in another zone than this node. For any thread. */
+  public boolean isFar(int partition) {
+    return leaders.isFar(partition, offer.zone());
+  }
+
+  /** Looks at the consumer's own metadata, which costs no request. */
+  private void followLeaders() {
+    long nowMs = context.clock().nowMs();
+    if (Math.abs(nowMs - zonesSeenMs) < ZONES_EVERY_MS
+        || (offer.zone().isEmpty() && !balancer.isWatching())) {
+      return;
+    }
+    zonesSeenMs = nowMs;
+    Job job = context.compiled().job();
+    Map<TopicPartition, Node> known = new HashMap<>();
+    Map<String, Integer> counts = new HashMap<>();
+    for (String topic : job.topics()) {
+      List<PartitionInfo> partitions = consumer.partitionsFor(topic, Duration.ZERO);
+      partitions.forEach(
+          its -> known.put(new TopicPartition(topic, its.partition()), its.leader()));
+      counts.put(topic, partitions.size());
+    }
+    leaders = leaders.following(context.numbering().count(job, counts), p -> known.get(at(p)));
+    if (balancer.isWatching()
+        && balancer.wantsOtherZones(plans.get().partitionEvents(), leaders, nowMs)) {
+      consumer.enforceRebalance("leaders have moved, or a zone's load has changed");
+    }
   }
 
   void given(WorkPlacement.Share newShare, int newGeneration) {
@@ -281,6 +331,7 @@ public final class GroupMembership implements WorkerThread.Task {
       evenOut();
       askForWorkOnceWarm();
       placeNewlyNumbered();
+      followLeaders();
     } catch (RetriableException | WakeupException e) {
       LOG.debug("The group coordinator did not answer", e);
     }

@@ -190,8 +190,4 @@ final class PartitionBalancer {
   double utilizationOf(int reader) {
     return readers[reader].utilizationWith(0);
   }
-
-  double peakUtilization() {
-    return Arrays.stream(readers).mapToDouble(reader -> reader.utilizationWith(0)).max().orElse(1);
-  }
 }

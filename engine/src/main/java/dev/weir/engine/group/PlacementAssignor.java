@@ -59,7 +59,8 @@ public final class PlacementAssignor implements ConsumerPartitionAssignor, Confi
                 id,
                 (a, b) -> members.get(a).generation() >= members.get(b).generation() ? a : b));
     Map<String, WorkPlacement.Share> shares =
-        membership.place(idOfNode.values().stream().map(members::get).toList(), partitions);
+        membership.place(
+            idOfNode.values().stream().map(members::get).toList(), partitions, cluster);
     Map<String, Assignment> assignments = new HashMap<>();
     members.forEach(
         (id, member) -> {

@@ -4,12 +4,13 @@ import dev.weir.engine.NodeStatus;
 import dev.weir.engine.group.WorkPlacement.Member;
 import dev.weir.engine.group.WorkPlacement.Share;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * What the group's leader does: it makes each {@link WorkPlacement}, and asks for a new one when
- * hot partitions or slow nodes make that a clear and lasting gain. It does no I/O.
+ * hot partitions, slow nodes or moved leaders make that a clear and lasting gain. It does no I/O.
  */
 final class RebalancePlanner {
 
@@ -17,9 +18,18 @@ final class RebalancePlanner {
   private static final long LEAST_EVENTS_TO_JUDGE = 100_000;
   private static final int LASTING_WINDOWS = 6;
 
+  private static final double CROSSING_WORTH_A_REBALANCE = 0.01;
+
+  /** Leaders move one after another, and may soon move back, so they are followed after a while. */
+  static final long LASTING_CROSSING_MS = 15_000;
+
   private final int shards;
   private final NodeSpeedEstimator speeds = new NodeSpeedEstimator();
 
+  private final Map<String, Double> cpusNeeded = new HashMap<>();
+
+  private LeaderZones leaders = LeaderZones.UNKNOWN;
+  private long crossingSinceMs = Long.MAX_VALUE;
   private List<Member> lastMembers = List.of();
   private int partitions;
   private long[] judgedEvents = {};
@@ -32,8 +42,13 @@ final class RebalancePlanner {
   }
 
   /** Shares by node, given a recent window's events by partition. */
-  Map<String, Share> place(List<Member> members, int partitionCount, long[] events) {
+  Map<String, Share> place(
+      List<Member> members, int partitionCount, long[] events, LeaderZones zones) {
     partitions = partitionCount;
+    leaders = zones;
+    crossingSinceMs = Long.MAX_VALUE;
+    cpusNeeded.clear();
+    members.forEach(member -> cpusNeeded.put(member.node(), member.cpusNeeded()));
     speeds.follow(members);
     Map<String, Share> shares = placement(members, events).shares();
     lastMembers =
@@ -42,8 +57,9 @@ final class RebalancePlanner {
   }
 
   private WorkPlacement placement(List<Member> members, long[] events) {
-    List<Member> measured = members.stream().map(m -> m.at(speeds.of(m.node()))).toList();
-    return new WorkPlacement(measured, partitions, shards, events);
+    List<Member> measured =
+        members.stream().map(m -> m.at(speeds.of(m.node()), cpusNeeded.get(m.node()))).toList();
+    return new WorkPlacement(measured, partitions, shards, events, leaders);
   }
 
   /** Called when another node has become the group's leader. */
@@ -59,6 +75,23 @@ final class RebalancePlanner {
 
   void hear(NodeStatus status) {
     speeds.hear(status);
+    cpusNeeded.replace(status.node(), status.cpusNeeded());
+  }
+
+  /**
+   * Whether to ask for a rebalance for the sake of zones. Call it every few seconds. A zone that
+   * cannot keep up is relieved at once.
+   */
+  boolean wantsOtherZones(long[] events, LeaderZones zones, long nowMs) {
+    leaders = zones;
+    if (lastMembers.stream().allMatch(member -> member.zone().isEmpty())) {
+      return false;
+    }
+    WorkPlacement next = placement(lastMembers, events);
+    boolean isNearEnough = next.crossingSaved() < CROSSING_WORTH_A_REBALANCE;
+    crossingSinceMs = isNearEnough ? Long.MAX_VALUE : Math.min(crossingSinceMs, nowMs);
+    return nowMs - crossingSinceMs >= LASTING_CROSSING_MS
+        || (next.relievesAZone() && next.peakLoadRatio() < RATIO_WORTH_A_REBALANCE);
   }
 
   /**

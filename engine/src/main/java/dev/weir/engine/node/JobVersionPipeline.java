@@ -106,6 +106,11 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     return warmUp.available().isDone();
   }
 
+  @Override
+  public boolean isFar(int partition) {
+    return membership.isFar(partition);
+  }
+
   JitWarmUp warmUp() {
     return warmUp;
   }

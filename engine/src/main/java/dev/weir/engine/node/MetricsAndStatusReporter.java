@@ -7,6 +7,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.node.JobVersionPipelines.Total;
 import dev.weir.engine.read.ReaderThreads;
@@ -44,6 +45,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   private final String process = "pid " + ProcessHandle.current().pid() + " on " + host();
   private final NodeContext context;
   private final List<String> roles;
+  private final GroupMembership.Offer offer;
   private final ReaderCpuBudget cpu;
   private final JobVersionPipelines pipelines;
   private final NodeTables tables;
@@ -62,6 +64,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   MetricsAndStatusReporter(
       NodeContext context,
       List<String> roles,
+      GroupMembership.Offer offer,
       ReaderCpuBudget cpu,
       JobVersionPipelines pipelines,
       NodeTables tables,
@@ -69,6 +72,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
     this.tables = tables;
     this.context = context;
     this.roles = roles;
+    this.offer = offer;
     this.cpu = cpu;
     this.pipelines = pipelines;
     this.asksFor = asksFor;
@@ -102,6 +106,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         v -> totalOf(BrokerClient.fetchQuotasOfThisProcess()));
     gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
     gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
+    gauge("weir.cpus.needed", "CPU with which it would skip nothing", v -> offer.need().cores());
     gauge("weir.partitions", "Partitions being read", v -> readers().partitions().size());
     gauge("weir.shards.seated", "Shards being merged", v -> replicas().shards().size());
     gauge("weir.shards.publishing", "Shards being published", v -> replicas().publishing().size());
@@ -131,6 +136,9 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   public void step() {
     WorkerThread.rest(STEP_MS);
     cpu.measure();
+    // The work of a node that is warming up is being done by others too.
+    double liveCores = pipelines.current().isAvailable() ? cpu.cpus() - cpu.idleCores() : 0;
+    offer.need().measure(liveCores, pipelines.total(Total.EVENTS), pipelines.total(Total.OPENED));
     pipelines.running().forEach(pipeline -> pipeline.readerThreads().balance());
     if (++steps % STEPS_PER_RECHECK == 0) {
       cpu.recheck();
@@ -199,7 +207,9 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         asksFor.getAsInt(),
         Runtime.getRuntime().maxMemory(),
         BrokerClient.fetchQuotasOfThisProcess(),
-        new InputFindings(replicas().doubts(), context.clock().slowClocks(), tables.findings()));
+        new InputFindings(replicas().doubts(), context.clock().slowClocks(), tables.findings()),
+        offer.zone(),
+        offer.need().cores());
   }
 
   private static double totalOf(Map<String, Long> quotas) {

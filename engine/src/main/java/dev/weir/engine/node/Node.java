@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
+import dev.weir.engine.CpuNeed;
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSourceContext;
@@ -59,6 +60,7 @@ public final class Node implements AutoCloseable {
    * @param jobFile the job to begin, or to change the running one to
    * @param mayChangeJob false if the file is only a default, which leaves a running job as it is
    * @param name unique to the process
+   * @param zone what the brokers beside it have as {@code broker.rack}; empty if that is not known
    * @param cpus the CPU that the whole process may use, or infinity for all that it is granted
    * @param exact never shed: be late instead
    * @param startMs where a new job begins; empty for when this process started
@@ -70,6 +72,7 @@ public final class Node implements AutoCloseable {
       boolean mayChangeJob,
       String name,
       Set<Role> roles,
+      String zone,
       double cpus,
       boolean exact,
       HeapBudget heap,
@@ -131,6 +134,8 @@ public final class Node implements AutoCloseable {
     clock.awaitFirstReading();
     JobHistory agreed = bootstrap.agree(producer, options, clock);
     bootstrap.createShardedTopics(agreed);
+    var traffic = new ZoneTrafficMetrics(admin, options.zone(), meters);
+    checks.every(ZoneTrafficMetrics.EVERY_MS, "Checking the brokers' zones", traffic::check);
     history = new JobHistoryFollower(kafka, topics, agreed);
     closers.push(history.follow(failure)::close);
 
@@ -244,7 +249,9 @@ public final class Node implements AutoCloseable {
             cpu.cpus(),
             options.roles().contains(Role.READER),
             options.roles().contains(Role.MERGER),
-            sessionTimeoutMs);
+            sessionTimeoutMs,
+            options.zone(),
+            new CpuNeed());
     JobVersionPipelines pipelines = new JobVersionPipelines(context, cpu, offer);
     closers.push(pipelines::close);
     closers.push(context.start("versions", pipelines)::close);
@@ -260,7 +267,8 @@ public final class Node implements AutoCloseable {
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     MetricsAndStatusReporter nodeMetrics =
-        new MetricsAndStatusReporter(context, roles, cpu, pipelines, tables, request::asksFor);
+        new MetricsAndStatusReporter(
+            context, roles, offer, cpu, pipelines, tables, request::asksFor);
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
   }

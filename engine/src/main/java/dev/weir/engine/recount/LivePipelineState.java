@@ -13,6 +13,9 @@ public interface LivePipelineState {
 
   MergerReplicas replicas();
 
+  /** Whether a partition's leader is known to be in another zone than this node. */
+  boolean isFar(int partition);
+
   /** False while the node is warming up. */
   boolean isAvailable();
 }

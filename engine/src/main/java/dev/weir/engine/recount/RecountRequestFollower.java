@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -30,9 +31,10 @@ final class RecountRequestFollower implements WorkerThread.Task {
       RepeatedFailure.tolerated("Requests for recounts cannot be read");
   private final LogClock clock;
   private final JobHistoryFollower history;
-  private final NodeRecountQueue work = new NodeRecountQueue(new SplittableRandom());
+  private final NodeRecountQueue work;
 
-  RecountRequestFollower(NodeContext context) {
+  RecountRequestFollower(NodeContext context, IntPredicate isFar) {
+    work = new NodeRecountQueue(new SplittableRandom(), isFar);
     clock = context.clock();
     history = context.history();
     ledger =

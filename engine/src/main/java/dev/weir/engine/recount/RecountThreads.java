@@ -75,7 +75,8 @@ public final class RecountThreads implements AutoCloseable {
           Counter.builder("weir.recount.events")
               .description("Events decoded for recounts")
               .register(context.meters());
-      RecountRequestFollower requests = new RecountRequestFollower(context);
+      RecountRequestFollower requests =
+          new RecountRequestFollower(context, partition -> live.get().isFar(partition));
       workers.add(context.start("recount-requests", requests));
       int readers =
           (int) Math.ceil(Math.min(MOST_READERS, RecountCpuThrottle.MOST_SHARE * cpu.cpus()));

@@ -33,7 +33,7 @@ class RebalancePlannerTest {
   void fourNodesJoin() {
     members =
         Stream.of("a", "b", "c", "d")
-            .map(node -> new Member(node, 1, 1, true, true, false, 0, List.of(), List.of()))
+            .map(node -> new Member(node, 1, 1, true, true, false, 0, List.of(), List.of(), "", 0))
             .toList();
     place();
   }
@@ -166,11 +166,13 @@ class RebalancePlannerTest {
         0,
         1 << 30,
         Map.of(),
-        InputFindings.NONE);
+        InputFindings.NONE,
+        "",
+        0);
   }
 
   private void place() {
-    Map<String, Share> shares = balancer.place(members, PARTITIONS, events);
+    Map<String, Share> shares = balancer.place(members, PARTITIONS, events, LeaderZones.UNKNOWN);
     members = members.stream().map(member -> member.holding(shares.get(member.node()))).toList();
   }
 

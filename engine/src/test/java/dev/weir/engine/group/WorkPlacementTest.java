@@ -141,8 +141,8 @@ class WorkPlacementTest {
   @Test
   void ofTwoClaimsToAPartitionTheLaterStands() {
     partitions = 2;
-    Member stale = new Member("a", 1, 1, true, true, false, 3, List.of(0, 1, 9), List.of());
-    Member current = new Member("b", 1, 1, true, true, false, 4, List.of(1), List.of());
+    Member stale = new Member("a", 1, 1, true, true, false, 3, List.of(0, 1, 9), List.of(), "", 0);
+    Member current = new Member("b", 1, 1, true, true, false, 4, List.of(1), List.of(), "", 0);
     shares = placement(List.of(stale, current)).shares();
 
     assertThat(partitionsOf("a")).containsExactly(0);
@@ -151,8 +151,8 @@ class WorkPlacementTest {
 
   @Test
   void aNodeIsGivenOnlyWhatItsRolesAllow() {
-    Member reader = new Member("reader", 1, 1, true, false, false, 0, List.of(), List.of(0));
-    Member merger = new Member("merger", 1, 1, false, true, false, 0, List.of(0), List.of());
+    Member reader = new Member("reader", 1, 1, true, false, false, 0, List.of(), List.of(0), "", 0);
+    Member merger = new Member("merger", 1, 1, false, true, false, 0, List.of(0), List.of(), "", 0);
     shares = placement(List.of(reader, merger)).shares();
 
     assertThat(partitionsOf("reader")).hasSize(partitions);
@@ -248,7 +248,7 @@ class WorkPlacementTest {
   }
 
   private WorkPlacement placement(List<Member> members) {
-    return new WorkPlacement(members, partitions, shards, events);
+    return new WorkPlacement(members, partitions, shards, events, LeaderZones.UNKNOWN);
   }
 
   private List<Member> members() {
@@ -266,7 +266,9 @@ class WorkPlacementTest {
                   cold.contains(node),
                   1,
                   held.partitions(),
-                  List.copyOf(held.seats().keySet())));
+                  List.copyOf(held.seats().keySet()),
+                  "",
+                  0));
         });
     return members;
   }

@@ -228,6 +228,7 @@ public final class PatientSelector implements Selectable {
     Link link = byNode.get(send.destinationId());
     if (link != null) {
       link.owedAnswers++;
+      BrokerTraffic.SENT.add(Integer.parseInt(link.node), send.size());
       sockets.send(new NetworkSend(link.channel, send.send()));
     }
   }
@@ -313,6 +314,7 @@ public final class PatientSelector implements Selectable {
     if (link.unwantedAnswers > 0) {
       link.unwantedAnswers--;
     } else if (link.node != null) {
+      BrokerTraffic.RECEIVED.add(Integer.parseInt(link.node), answer.size());
       received.add(new NetworkReceive(link.node, answer.payload()));
     }
   }

@@ -4,6 +4,7 @@ import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.connect.BrokerTraffic;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -186,6 +187,7 @@ public final class Fetcher {
               bytes += FetchResponse.recordsSize(part);
             }
           }
+          BrokerTraffic.INPUT.add(broker.id(), isInput ? bytes : 0);
           meter.accept(
               brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0)));
           handler.accept(answers);

@@ -1,6 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.group.LeaderZones;
 import dev.weir.engine.group.WorkPlacement;
 import dev.weir.engine.group.WorkPlacement.Member;
 import dev.weir.engine.group.WorkPlacement.Share;
@@ -61,6 +62,12 @@ final class PlacementBenchCommand implements Runnable {
       description = "Default: ${DEFAULT-VALUE}.")
   private int partitions;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Spread readers and leaders over zones. Default: none.")
+  private int zones;
+
   @Override
   public void run() {
     if (partitions < 1) {
@@ -102,17 +109,23 @@ final class PlacementBenchCommand implements Runnable {
   }
 
   private Map<String, Share> place(List<Member> members, long[] events) {
-    return new WorkPlacement(members, partitions, SHARDS, events).shares();
+    var leaders = new LeaderZones(IntStream.range(0, partitions).mapToObj(this::zoneOf).toList());
+    return new WorkPlacement(members, partitions, SHARDS, events, leaders).shares();
   }
 
-  private static List<Member> members(int count, Map<String, Share> shares) {
+  private String zoneOf(int number) {
+    return zones > 0 ? Integer.toString(number % zones) : "";
+  }
+
+  private List<Member> members(int count, Map<String, Share> shares) {
     return IntStream.range(0, count)
-        .mapToObj(number -> member("n" + number, shares.getOrDefault("n" + number, Share.NOTHING)))
+        .mapToObj(number -> member(number, shares.getOrDefault("n" + number, Share.NOTHING)))
         .toList();
   }
 
-  private static Member member(String node, Share held) {
+  private Member member(int number, Share held) {
     List<Integer> shards = List.copyOf(held.seats().keySet());
-    return new Member(node, 1, 1, true, true, false, 1, held.partitions(), shards);
+    return new Member(
+        "n" + number, 1, 1, true, true, false, 1, held.partitions(), shards, zoneOf(number), 1);
   }
 }

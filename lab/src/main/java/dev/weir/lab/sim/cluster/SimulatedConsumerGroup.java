@@ -2,6 +2,7 @@ package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.group.LeaderZones;
 import dev.weir.engine.group.WorkPlacement;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
@@ -86,7 +87,8 @@ final class SimulatedConsumerGroup {
         heardMs.keySet().stream().map(SimulatedNode::asMember).toList(),
         cluster.blueprint().partitions(),
         cluster.blueprint().shards(),
-        partitionEvents());
+        partitionEvents(),
+        LeaderZones.UNKNOWN);
   }
 
   private long[] partitionEvents() {

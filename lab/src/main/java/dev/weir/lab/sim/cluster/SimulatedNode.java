@@ -147,7 +147,9 @@ final class SimulatedNode {
         false,
         generation,
         membership.partitions(),
-        List.copyOf(replicas.keySet()));
+        List.copyOf(replicas.keySet()),
+        "",
+        0);
   }
 
   /** The latest plans that have reached it. */
