@@ -24,6 +24,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [One aggregate function, over columns](aggregate-function.md)
 - [A million groups, from reader to merged rows](million-groups.md)
 - [Results as blocks of columns](blocks-of-columns.md)
+- [Closing many groups on time](closing-many-groups.md)
 - [Raising shards, and totals across them](raising-shards.md)
 - [Composing a quarter of a million groups](composed-columns.md)
 - [Composing estimates, on all cores](composing-on-all-cores.md)
