@@ -24,6 +24,8 @@ public final class KeyEstimates {
   /** By key, and then in the order of the slots. NaN while there are only nulls. */
   private double[] sums = {};
 
+  private int last = -1;
+
   KeyEstimates(TotalsRules rules, int[] by, int measure) {
     this.rules = rules;
     this.by = by;
@@ -65,8 +67,15 @@ public final class KeyEstimates {
   }
 
   private int numberOf(byte[] key, int length, LongConsumer onBytes) {
+    GroupNames names = keys.names();
+    // Rows are sorted, so those of a key often adjoin.
+    if (last >= 0
+        && Arrays.equals(key, 0, length, names.buffer(), names.start(last), names.start(last + 1))) {
+      return last;
+    }
     int known = keys.size();
     int number = keys.add(key, 0, length);
+    last = number;
     if (number == known) {
       onBytes.accept(keys.bytes() + (long) Double.BYTES * sums.length);
       sums = FlatArrays.reserve(sums, slots.length * keys.size());
