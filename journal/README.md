@@ -118,6 +118,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [No outage from one client](gateway-fairness.md)
 - [A day's sums, kept in Kafka](saved-sums.md)
 - [A year of totals, and a gateway's tables on disk](gateway-store.md)
+- [Long totals under load, and the answers that were not right](long-totals-under-load.md)
 - [2,000 dashboards on two cores](dashboard.md)
 - [A bot that paces](pacing-bot.md)
 - [Telling whoever is on call the cause](on-call.md)

@@ -14,7 +14,7 @@ stream would still cost seconds of CPU for each window. Having the browser add e
 total would put the rule for adding bounds in two languages, and would not feed the table. Neither
 was built.
 
-Tabs differ in what they pick, but hardly in where their periods start. So `DashboardSummaries` keeps one set
+Tabs differ in what they pick, but hardly in where their periods start. So the first design kept one set
 of running totals by campaign for each start, adds each window to it once, and cuts every tab's event
 from it. Rolling periods start on a quarter of an hour so that they can be shared too, and the next
 one is added up before it is needed. The price is that a recount reaches a tab late, by up to about
@@ -93,3 +93,29 @@ Now only the known side of such a band is drawn, with one mark along the top.
 The currency is a gateway's flag and not part of the job file, because a job file cannot change once
 the job is founded. Nothing records which nodes should exist, so the Cluster tab takes the most that
 were up together in the last ten minutes. A planned scale-in is therefore red for that long.
+
+## Summaries from one span
+
+The running totals took 800 bytes for each group, so the dashboard was refused from about 20,000 groups. A manager also wanted today by region.
+
+| Option for the regions | Why not |
+|---|---|
+| The tab asks for them after each window | That is the flood of requests that the stream was made to end |
+| A second set of running totals, by all fields | Twice the memory, and still nothing at a million groups |
+| A search beside the running totals | Those take in a recount up to a minute late, so the regions would not add up to the headline |
+| **No running totals** | Chosen |
+
+Merged runs had meanwhile made a day's total one search. So each window takes one span for each period, finds its 20 largest by their estimates, and then searches it
+for each tab's total and regions. One design now serves any number of groups and any range, recounts show in the next summary, and the code that refreshed,
+rested and weighed is gone. The price is a search for every tab, where there was a copy of some bytes.
+
+Trying the page as a manager would found these, each of which has a test in `ManagerTasksIT`:
+
+- "Today" was the browser's, so a link showed $2.01 in Tokyo and $116.43 at home. The zone is now written into the address at the first load.
+- Every refresh replaced a table, and so lost its scroll and the focus. `fill` now carries both over, for all tables at once.
+- A recount is committed long after the deadline, so `history?recounts=true` called each one late. It now has its result's mark.
+- A stalled job was judged by the browser's clock. It is now judged by the `Date` of the gateway's answers.
+- CSV in dollars is made by the gateway, since the rule that keeps names from running as formulas would otherwise be written twice.
+
+The Cluster tab gave one window three times: a trouble's in UTC, the timeline's in the browser's zone, and a delay by another clock. It is now all in UTC, and says whose clock
+each delay is by. "Nothing now" is left out beside an alarm, and "Overloaded" below half of the stated capacity. Those two have no test of their own.

@@ -66,7 +66,8 @@ arrays, and works out bounds for the ten.
 ## Bills
 
 `weir bill` fills the same store from the same rollups, and hands each group's sums to the class that `weir recount` adds events into. So ratios,
-nulls, computed columns and refusals are worked out once. Rollups have only the sums that a query selects, so `MIN`, `MAX` and a bare `AVG` still need the input.
+nulls, computed columns and refusals are worked out once. Rollups have only what a query selects, so a bare `AVG` still needs the input.
+`MIN` and `MAX` are [in them too](long-totals-under-load.md#min-and-max-in-bills).
 It first read results only up to the end of its range, and so missed late events that later windows had counted and no rollup had yet. In event time it now reads to the present.
 
 ## Measured
@@ -110,3 +111,5 @@ The two bills that were stopped had used 113 CPU-seconds each and printed no row
 
 To provoke the unexplained answers, three more runs overloaded a gateway of one core, with 250,000 groups, beside those above. Its p99 was 14 to 108 s, and none of 1,800,000 answers
 was wrong or refused. So no wrong figure has been seen. But no refusal has either, and the 5,034 are still unexplained. The tool counts both only at its end, which lost the count of the two slowest runs.
+
+The causes of all of these were [found later](long-totals-under-load.md).
