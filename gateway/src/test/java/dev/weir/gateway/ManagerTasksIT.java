@@ -90,7 +90,7 @@ class ManagerTasksIT extends BrowserFixture {
     eventually(() -> browser.findElement(By.linkText("Yesterday")).click());
     see(".headline", "$20.00");
     eventually(() -> browser.findElement(By.linkText("30 days")).click());
-    see(".headline", "since Nov 1", "$25.00");
+    see(".running", "Of 9,000 windows", "$25.00");
   }
 
   /** A dollar in each hour's first window. */

@@ -130,7 +130,7 @@ export class Chart {
     return {
       ...this.#size(), series, bands,
       tzDate: seconds => shifted(1000 * seconds),
-      scales: { y: { range } },
+      scales: { x: { range: (plot, first, last) => (first === last ? [first - 60, last] : [first, last]) }, y: { range } },
       hooks: { draw: [plot => this.#markOffChart(plot)] },
       cursor: { y: false, points: { show: false }, drag: { x: false, y: false } },
       legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke() } },

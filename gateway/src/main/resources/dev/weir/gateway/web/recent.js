@@ -12,7 +12,7 @@ const RECHECK_MS = 30_000;
 export class RecentWindows {
   #windows = new Map();
   #hasHistory = false;
-  #recounted;
+  #recounted = 0;
   #strip = element('div.strip');
   #table = element('div');
 
@@ -60,13 +60,17 @@ export class RecentWindows {
   }
 
   async receive(window) {
-    if (!this.endMs && !this.#windows.get(window.window_end)?.recounted) this.#windows.set(window.window_end, window);
+    if (!this.endMs) this.#keep(window);
     if (this.#hasHistory) this.#draw();
     else await this.#fetch();
   }
 
+  #keep(window) {
+    if (window.recounted || !this.#windows.get(window.window_end)?.recounted) this.#windows.set(window.window_end, window);
+  }
+
   receiveRecounts(summary) {
-    if (summary.recounted_windows !== (this.#recounted ?? summary.recounted_windows)) this.#takeRecounts();
+    if (summary.recounted_windows !== this.#recounted) this.#takeRecounts();
     this.#recounted = summary.recounted_windows;
   }
 
@@ -84,7 +88,7 @@ export class RecentWindows {
     this.#hasHistory = true;
     try {
       const history = await this.view.ask('history', this.#question());
-      history.windows.forEach(past => this.#windows.set(past.window_end, past));
+      history.windows.forEach(past => this.#keep(past));
     } catch (problem) {
       // The live windows are still worth drawing. Unless the refusal is final, the next asks again.
       this.#hasHistory = problem.final;
