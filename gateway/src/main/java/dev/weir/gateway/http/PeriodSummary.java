@@ -60,7 +60,7 @@ final class PeriodSummary {
     Job job = store.jobOf(query);
     fields = AuthorizedGroupFilter.fields(job, query);
     recounts = store.recounts();
-    span = store.totals().span(query, range.fromMs(), range.toMs());
+    span = store.totals().span(query, range.fromMs(), range.toMs()).forManyTotals();
     measures = span.rules().names();
     Optional<PeriodSummary> alike = last.filter(its -> its.recounts == recounts);
     sharedLeaders =

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
  */
 public final class RangeContributions {
 
+  private static final int MOST_GROUPS_TO_MERGE = 15_000;
   private static final int ROWS_PER_SAMPLE = 128;
   private static final int SAMPLES_PER_SLICE = 64;
 
@@ -51,6 +52,20 @@ public final class RangeContributions {
     hasBreakdown |= other.hasBreakdown;
     edition = Math.max(edition, other.edition);
     other.edges.ifPresent(this::extendBy);
+  }
+
+  /**
+   * The same for many totals. If its groups are few, it merges once the terms that each total would
+   * otherwise merge for itself.
+   */
+  public RangeContributions forManyTotals() {
+    if (leastGroups() > MOST_GROUPS_TO_MERGE) {
+      return this;
+    }
+    RangeContributions merged = new RangeContributions(rules);
+    merged.addAll(this, piece -> piece.withRowsOf(RowSelection.ALL));
+    merged.unusedSoFar = unusedSoFar;
+    return merged;
   }
 
   /** Notes the edges of windows that follow those so far. */
