@@ -107,7 +107,16 @@ The running totals took 800 bytes for each group, so the dashboard was refused f
 
 Merged runs had meanwhile made a day's total one search. So each window takes one span for each period, finds its 20 largest by their estimates, and then searches it
 for each tab's total and regions. One design now serves any number of groups and any range, recounts show in the next summary, and the code that refreshed,
-rested and weighed is gone. The price is a search for every tab, where there was a copy of some bytes.
+rested and weighed is gone. The price is a search for every tab, where there was a copy of some bytes. The benchmark above, with `--past-hours 1` on a busy machine, one run each:
+
+| Version | p99 of summaries, ms | p99 of bots' totals |
+|---|--:|--:|
+| Running totals | 248 | 159 |
+| One span | 918 | 929 |
+| **One span, whose newest window is merged once for all tabs** (partly under a profiler) | **515** | **533** |
+
+So it is slower than it was, and misses the aim of 500 ms. Seven tenths of a summary is the list of a token that covers several campaigns. Keeping each campaign's total for the
+other tabs of its period is what to try next.
 
 Trying the page as a manager would found these, each of which has a test in `ManagerTasksIT`:
 

@@ -70,7 +70,8 @@ public final class KeyEstimates {
     GroupNames names = keys.names();
     // Rows are sorted, so those of a key often adjoin.
     if (last >= 0
-        && Arrays.equals(key, 0, length, names.buffer(), names.start(last), names.start(last + 1))) {
+        && Arrays.equals(
+            key, 0, length, names.buffer(), names.start(last), names.start(last + 1))) {
       return last;
     }
     int known = keys.size();
