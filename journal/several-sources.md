@@ -47,6 +47,22 @@ skipped clicks in every window. The wrong guess was that a share of time is enou
 since each heavy partition reads at least two batches. Now a light partition's turn takes all that it owes, unless its broker or link is the limit.
 The runs with the new rule had more CPU too, so its gain is not measured alone.
 
+On a live cluster, with one reader on a crowded machine, these were the median arms of the last three whole windows:
+
+```sh
+./weir generate --example pacing-sources --rate 400000 --campaigns 41 --partitions 8 --burst-factor 1 --duration 80
+./weir run --job examples/pacing-sources.yaml --roles reader --cpus 0.15    # and another node for the other roles
+```
+
+| Keep probability | Rows with exact clicks | Impressions | Click rate |
+|---|---|---|---|
+| 0.23 | 328 of 328 | 5.95% | 6.26% |
+| 0.26 | 328 of 328 | 5.36% | 5.62% |
+| 0.27 | 328 of 328 | 5.23% | 5.47% |
+
+Clicks were exact in all nine windows of that run. The rate's wider arm is the reciprocal of the impressions' lower one. With `--cpus 0.1`, keep was
+about 0.1 and clicks were exact in the last five windows, but not in the three before, while the reader could not finish by the cutoff.
+
 ## Left open
 
 - A window in which one source has lost input is not recounted by nodes for any query. `weir recount` reads only its query's sources.
