@@ -63,6 +63,9 @@ On a live cluster, with one reader on a crowded machine, these were the median a
 Clicks were exact in all nine windows of that run. The rate's wider arm is the reciprocal of the impressions' lower one. With `--cpus 0.1`, keep was
 about 0.1 and clicks were exact in the last five windows, but not in the three before, while the reader could not finish by the cutoff.
 
+With spread keys and `--cpus 0.07`, 3 or 4 rows of 328 had clicks that were sampled and not exact, though none was skipped. The likely cause is that a starved reader
+stops counting a source as light for a moment when it is short of time. A source with under a tenth of a reader's events is now always decoded in full.
+
 ## Left open
 
 - A window in which one source has lost input is not recounted by nodes for any query. `weir recount` reads only its query's sources.

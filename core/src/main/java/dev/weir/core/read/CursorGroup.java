@@ -168,6 +168,7 @@ public final class CursorGroup {
   boolean decodesAllOf(PartitionCursor cursor) {
     return decodesAll()
         || cursor.timeShare.isLight
+        || partials.isMinor(cursor.timeShare.source)
         || !scanners.gainsByShedding(cursor.timeShare.source);
   }
 

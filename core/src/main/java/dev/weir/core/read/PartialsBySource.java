@@ -13,6 +13,8 @@ import java.util.function.Predicate;
  * whole or not at all, so one that held two sources would be lost with either.
  */
 final class PartialsBySource {
+  private static final double MINOR_SHARE = 0.1;
+
   private record Part(List<PartitionCursor> cursors, OpenPartials partials) {}
 
   private final ScannerPool scanners;
@@ -41,6 +43,11 @@ final class PartialsBySource {
           return share * headStart.level(windowMs, (long) ((double) read / share));
         };
     return new Part(own, new OpenPartials(source, scanners, own, ids, ofSource, sink));
+  }
+
+  /** Whether a source has so few of the events that sampling it would never save much. */
+  boolean isMinor(int source) {
+    return parts.size() > 1 && shareOfEvents(parts.get(source).cursors) < MINOR_SHARE;
   }
 
   private double shareOfEvents(List<PartitionCursor> some) {

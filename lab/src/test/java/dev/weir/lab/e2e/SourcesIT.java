@@ -89,7 +89,7 @@ class SourcesIT {
       assertThat(site.run("status")).contains(clicks);
       assertThat(Site.succeed(site.start("check", "--job", folder.resolve("job.yaml"))))
           .contains("events of " + clicks, "It rests on clicks.");
-site.verify("--to", toMs);
+      site.verify("--to", toMs);
     }
   }
 
