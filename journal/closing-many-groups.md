@@ -36,7 +36,7 @@ Both ends lost the burst, and most causes were rules that suit a small job.
 |---|---|---|
 | Nothing that writes a row was named in `hot-code.json`, so it had only the quick compiler | It is named. Small counts and short fractions are written from tables and integers | Not timed apart. Extrapolated rows' JSON had been 3.5 µs each |
 | The first merger to start led all eight shards, and the other's cores were idle | One replica of each shard is preferred, and claims between two closes (`LeaderShare`) | Not timed apart; each node writes half of the rows |
-| A standby drafted and serialized every window, during its node's own close | It leaves a long window alone, and learns from it when the next one's partials come | A node that only stood by went from about 2.1 to 1.0 s of CPU a window, at 250,000 groups |
+| A standby drafted and serialized every window, during its node's own close | It leaves a long window alone, and learns from it when the next one's partials come | Not timed apart. Drafting and serializing had been 0.25 s a window on each node, at 250,000 groups |
 | After 1 s the standby fenced a leader that was only busy, read back through its aborted rows for up to 8.5 s, and was fenced in turn | It waits 1 ms longer for every 8 strata of the tail. A dead leader is still noticed by its heartbeats | With a third of that wait, one shard still changed hands five times in a start, and a window was 47 s late |
 | A result that passed its deadline was written to the end, aborted and written again | No more blocks are sent once it is overdue | Up to 2.7 s of such a close |
 | Strata were grouped at the close | They are grouped as they come | About 0.2 µs a row leaves the close |
@@ -72,7 +72,7 @@ A merger's heap after a full collection was 230 to 590 MB with a million groups,
 - **That mergers lost the burst.** They lost the deadline. The bounds were lost by readers, a tenth of a second at a time.
 - **That the head start saves what its planner expects.** It takes decodes to fall as 1/level. With a Zipf tail, a level of four windows instead of one decodes
   34% of the events instead of 45% (computed), which is 4% of a reader's work. The planner was right for its own load, so it only got a limit.
-- **That collections were slow because they copied much.** In a fresh virtual machine a merger paused for 10 to 12 s of its first 100, and under 2 s in a later run on
+- **That collections were slow because they copied much.** In a fresh virtual machine a merger paused for 8 to 10 s of its first 80, and for 3.4 s in a later run on
   the same machine. Touching a page for the first time took about 20 µs. A merger's growing heap always touched new ones.
 - **Huge pages,** again. A reader found strata 18% faster in one profile, but cost the same in a fresh machine (1,972 and 2,000 ns an event). Mergers paused a
   quarter less. [They had made first touches worse before](cold-start.md), so they stay off.
