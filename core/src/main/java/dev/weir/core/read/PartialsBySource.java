@@ -47,7 +47,9 @@ final class PartialsBySource {
 
   /** Whether a source has so few of the events that sampling it would never save much. */
   boolean isMinor(int source) {
-    return parts.size() > 1 && shareOfEvents(parts.get(source).cursors) < MINOR_SHARE;
+    return parts.size() > 1
+        && parts.containsKey(source)
+        && shareOfEvents(parts.get(source).cursors) < MINOR_SHARE;
   }
 
   private double shareOfEvents(List<PartitionCursor> some) {
