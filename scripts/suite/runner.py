@@ -111,7 +111,9 @@ def _junit_command(batch: Batch, reports: Path) -> list[str]:
     # As under Maven: unit tests see the module's classes, and the others its jar.
     own = target / ("classes" if batch.kind is Kind.UNIT else f"weir-{batch.module.name}.jar")
     vectors = ["--add-modules=jdk.incubator.vector"] if batch.module.name == "query" else []
-    return [str(JAVA), "-ea", "-Xmx6g", *vectors, "-cp", f"{target / 'test-classes'}:{own}:{libraries}",
+    # Otherwise an exception loses its message and its trace once earlier tests have made its code hot.
+    return [str(JAVA), "-ea", "-XX:-OmitStackTraceInFastThrow", "-Xmx6g", *vectors,
+            "-cp", f"{target / 'test-classes'}:{own}:{libraries}",
             "org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors",
             f"--reports-dir={reports.resolve()}", f"--config=junit.jupiter.execution.timeout.default={TEST_LIMIT}",
             "--include-classname=.*", *(f"--select-class={name}" for name in batch.classes), *batch.filters]

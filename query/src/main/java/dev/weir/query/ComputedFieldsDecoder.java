@@ -194,6 +194,9 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
         return null;
       }
       failure = value == null ? "it has no value" : "its value is out of range";
+    } catch (ArithmeticException e) {
+      // Compiled code that often fails throws one shared exception, which has no message.
+      failure = e.getMessage() == null ? "/ by zero, or overflow" : e.getMessage();
     } catch (RuntimeException e) {
       failure = e.getMessage() == null ? e.getClass().getSimpleName() : e.getMessage();
     }
