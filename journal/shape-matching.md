@@ -73,3 +73,24 @@ Shares of the process, from async-profiler on the same Xeon with AVX2, 40 to 60 
 | Other threads | 7% | 10% |
 
 In a scan of hashed keys LZ4 is half, and the peek a sixth.
+
+## Whole nodes on a quiet machine
+
+[The benchmarks](../docs/benchmarks.md#kinds-of-input) have the table, from AMD cores with AVX2. These are its ratios to `a85f4f5d`, beside those of the build before.
+
+| | Before | Now | Aim | ns an event |
+|---|--:|--:|--:|--:|
+| `--exact` | 0.94 | 0.79 | 0.60 | 822 |
+| No keys | 0.83 | 0.80 | 0.60 | 898 |
+| TLS and a producer's defaults | 1.09 | 0.91 | 0.65 | 1,829 |
+| Spread keys | 0.94, not good | 0.94, not good | 0.50 | 909 |
+| Hashed keys | 0.95 | 1.00 | 0.65 | 602 |
+
+All five aims are missed. Hashed keys are three times the floor of about 200 ns, and spread keys 4.5 times; that floor assumes AVX-512 and a native LZ4 decoder at half the library's time.
+Sampling hashed keys decodes one event in twenty, so a cheaper decode cannot help it. Spread keys gained 7% in the scan and nothing in a node, which is not explained.
+Flink's job gained from the matcher on every event, so Weir's lead over it with hashed keys fell from 3.6 to 4.1 times to 3.1 and 3.2, though those runs were on different days.
+
+**The loss with TLS** had two parts. The build before cost 1.10 times `a85f4f5d` with both on JDK 25, so the JDK was not the cause. Its scan of small batches with no keys
+took 732 to 862 ns against 650 to 733, which is about half of the difference; the rest was not traced.
+Its window with 3% good answers did not come again with Kafka's log in memory. With the log on disk and two cores for broker and pump, the load fell behind, and every build skipped
+while under 70% busy. So the node had probably been waiting for its broker, which is not proved.
