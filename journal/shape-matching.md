@@ -92,5 +92,5 @@ Flink's job gained from the matcher on every event, so Weir's lead over it with 
 
 **The loss with TLS** had two parts. The build before cost 1.10 times `a85f4f5d` with both on JDK 25, so the JDK was not the cause. Its scan of small batches with no keys
 took 732 to 862 ns against 650 to 733, which is about half of the difference; the rest was not traced.
-Its window with 3% good answers did not come again with Kafka's log in memory. With the log on disk and two cores for broker and pump, the load fell behind, and every build skipped
-while under 70% busy. So the node had probably been waiting for its broker, which is not proved.
+Its window with 3% good answers did not come again on the quiet machine, with Kafka's log in memory. In trials whose broker was starved, so that the load fell behind, every build,
+`a85f4f5d` too, lost all good answers while under 70% busy. So the node had probably been waiting for its broker, which is not proved.
