@@ -107,6 +107,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Avro, Protobuf and a registry that does not answer](binary-formats.md)
 - [Lookups, MIN and MAX](lookups-and-extremes.md)
 - [A lookup table that follows a compacted topic](followed-tables.md)
+- [Several sources and followed tables, attacked](inputs-attacked.md)
 - [A job with regular expressions was eight times dearer than Flink](regular-expressions.md)
 - [Getting results into a database](export.md)
 

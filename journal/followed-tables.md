@@ -27,7 +27,7 @@ be out of reach for 9 s before any reader notices. Half a pane would show half o
 what a slow broker is: it catches up by shedding, or the window is cut off and recounted.
 
 **When the user's topic cannot be read**, never settling would cost every answer whenever one of its brokers is replaced, though nobody can write to that partition then either.
-Settling for ever on old rows would give wrong exact answers after a lost permission. It settles for 30 s, and then stops.
+Settling for ever on old rows would give wrong exact answers after a lost permission. At first it settled for 30 s, and then stopped. [Now it never does](inputs-attacked.md#stale-rows).
 
 **A bad row** could be dropped, or leave the old value. Either gives an exact answer that is wrong. Its events are invalid instead, which results, totals and bills already know how to show.
 

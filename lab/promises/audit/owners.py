@@ -8,8 +8,6 @@ from .verdicts import Verdicts
 if TYPE_CHECKING:
     from .record import Record
 
-MOST_STALE_MS = 30_000      # While the table's topic cannot be read.
-
 
 class Row(NamedTuple):
     owner: str
@@ -53,8 +51,7 @@ def rows_seen(record: 'Record', v: Verdicts) -> None:
         label = f'{campaign} from {record.clock(start)} belongs to {sorted(owners)}'
         v.check(58, len(owners) == 1, label)
         rows = record.owner_rows.get(campaign, [])
-        is_disturbed = record.faults_during(start - MOST_STALE_MS, start) or record.is_crowded(start - 2 * SLOT_MS, start)
-        oldest = due(rows, start - SLOT_MS - (MOST_STALE_MS if is_disturbed else 0))
+        oldest = due(rows, start - SLOT_MS)
         allowed = [row.owner for i, row in enumerate(rows) if i >= oldest and (i == 0 or row.sent <= start)]
         v.check(59, owners <= set(allowed), f'{label}, and not one of {allowed}')
 

@@ -19,13 +19,19 @@ public record InputFindings(
   /** A broker's clock is behind by at least so much. */
   public record SlowClock(int broker, long behindMs) {}
 
-  /** A lookup table, as one node has it. */
-  public record Table(String name, String topic, int rows, int badRows, TableState state) {}
+  /**
+   * A lookup table, as one node has it.
+   *
+   * @param lagMs how far its rows are behind its topic, at most
+   */
+  public record Table(String name, String topic, int rows, int badRows, long lagMs, TableState state) {}
 
   /** Whether a table's rows can be used. */
   public enum TableState {
     CURRENT,
     TOPIC_DELETED,
+    /** A transaction has long been open on its topic, and later changes wait behind it. */
+    HELD_BACK,
     /** Nobody has recorded the rows of the present pane, or this node cannot read that. */
     UNKNOWN,
     TOO_LARGE

@@ -44,6 +44,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     final TableKeeper keeper;
     final WorkerThread thread;
     final List<Meter> meters = new ArrayList<>();
+    final long begunMs = context.clock().nowMs();
     volatile SettlingSchedule schedule;
 
     Kept(FollowedTable table, SettlingSchedule first) {
@@ -57,21 +58,23 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
       gauge("rows", "Rows of a followed table", () -> latest().rows());
       gauge("bad.rows", "Those with a missing or illegal value", () -> latest().badRows());
       gauge("bytes", "The heap that its history takes", keeper::bytes);
-      gauge("lag.seconds", "How far its rows are behind its topic, at most", this::lagSeconds);
+      gauge("lag.seconds", "How far its rows are behind its topic, at most", () -> lagMs() / 1e3);
     }
 
     TableRows latest() {
       return keeper.history().latest().orElseGet(() -> new TableRows(table));
     }
 
-    double lagSeconds() {
-      return (double) (context.clock().nowMs() - keeper.history().source().freshMs()) / 1000;
+    long lagMs() {
+      long freshMs = keeper.history().source().freshMs();
+      return context.clock().nowMs()
+          - Math.min(freshMs == 0 ? begunMs : freshMs, keeper.heldSinceMs());
     }
 
     InputFindings.Table finding() {
       TableRows rows = latest();
       return new InputFindings.Table(
-          table.name(), table.topic(), rows.rows(), rows.badRows(), state());
+          table.name(), table.topic(), rows.rows(), rows.badRows(), lagMs(), state());
     }
 
     private TableState state() {
@@ -81,6 +84,8 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
       } else if (schedule.nextAfter(Math.max(0, history.settledMs()))
           < context.clock().nowMs() - GRACE_MS) {
         return TableState.UNKNOWN;
+      } else if (keeper.heldSinceMs() < context.clock().nowMs() - schedule.leadMs() - GRACE_MS) {
+        return TableState.HELD_BACK;
       }
       return history.source().isAbsent() ? TableState.TOPIC_DELETED : TableState.CURRENT;
     }

@@ -11,8 +11,8 @@ import java.util.List;
  */
 record SettlingSchedule(List<Long> paneLengthsMs) {
 
-  /** So long may rows lag behind their topic, which is enough for a broker to be replaced. */
-  static final long MOST_STALE_MS = 30_000;
+  /** However long panes are, a step settles more of them this often. */
+  static final long LONGEST_STEP_MS = 10_000;
 
   private static final long LEAST_LEAD_MS = 900;
   private static final long MOST_LEAD_MS = 20_000;
@@ -26,6 +26,6 @@ record SettlingSchedule(List<Long> paneLengthsMs) {
   long nextAfter(long settledMs) {
     return paneLengthsMs.stream()
         .mapToLong(lengthMs -> WindowArithmetic.floor(settledMs, lengthMs) + lengthMs)
-        .reduce(settledMs + MOST_STALE_MS / 3, Math::min);
+        .reduce(settledMs + LONGEST_STEP_MS, Math::min);
   }
 }

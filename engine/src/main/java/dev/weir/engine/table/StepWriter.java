@@ -37,9 +37,6 @@ final class StepWriter implements AutoCloseable {
   /** Readers are done with the chapter before by then, and nodes may forget it. */
   private static final long SHORTEST_CHAPTER_MS = 20_000;
 
-  /** It settles no pane on stale rows before it has tried this long for fresh ones. */
-  private static final long FIRST_TRY_MS = 2000;
-
   private static final int NOT_RESTATING = -1;
 
   private final KafkaSettings kafka;
@@ -47,7 +44,6 @@ final class StepWriter implements AutoCloseable {
   private final TableHistory history;
   private final TableCopier copier;
   private final Producer<byte[], byte[]> producer;
-  private final long begunMs;
   private int restated = NOT_RESTATING;
   private int toRestate;
   private boolean hasMarked;
@@ -57,7 +53,6 @@ final class StepWriter implements AutoCloseable {
     this.kafka = kafka;
     this.table = table;
     this.history = history;
-    begunMs = nowMs;
     copier = new TableCopier(kafka, admin, table, history.source(), nowMs);
     producer =
         kafka.producer(
@@ -148,7 +143,8 @@ final class StepWriter implements AutoCloseable {
     }
     List<RowChange> changes = restate(rows);
     changes.addAll(copier.next(rows, history.settledMs() + 1, nowMs, PART_BYTES, nowMs));
-    long settledMs = Math.max(history.settledMs(), settlingMs(schedule, nowMs));
+    // Never on rows that may be stale, since answers from those would pass for exact.
+    long settledMs = Math.max(history.settledMs(), copier.reach().freshMs() + schedule.leadMs());
     // Only the last version of each row is stated again, so none may hold from after the chapter.
     boolean completes = restated == toRestate && settledMs >= nowMs;
     restated = completes ? NOT_RESTATING : restated;
@@ -172,13 +168,6 @@ final class StepWriter implements AutoCloseable {
       }
     }
     return again;
-  }
-
-  private long settlingMs(SettlingSchedule schedule, long nowMs) {
-    long freshMs = copier.reach().freshMs();
-    boolean makesDo =
-        nowMs - begunMs > FIRST_TRY_MS && nowMs - freshMs <= SettlingSchedule.MOST_STALE_MS;
-    return Math.max(freshMs + schedule.leadMs(), makesDo ? nowMs + schedule.leadMs() * 2 / 3 : 0);
   }
 
   private TableStep step(boolean begins, long fromMs, long settledMs, List<RowChange> changes) {

@@ -72,6 +72,9 @@ final class TableCopier implements AutoCloseable {
    */
   private Look goal;
 
+  /** The oldest look that found records which an open transaction still holds back, or null. */
+  private Look held;
+
   private boolean isAbsent;
   private Throwable failure;
   private String badRow;
@@ -79,6 +82,10 @@ final class TableCopier implements AutoCloseable {
   // By partition: the next to copy, and the next to read, which is before that in a sweep.
   private long[] offsets;
   private long[] positions = {};
+
+  // The search for a row that shows the parser how the topic is keyed.
+  private int toLearnFrom;
+  private boolean hasExample;
 
   // The sweep, if there is one.
   private GroupDictionary met;
@@ -107,8 +114,18 @@ final class TableCopier implements AutoCloseable {
 
   /** Where the changes so far reach. */
   SourceReach reach() {
+    boolean isStillEmpty = met != null && awaitsRefill && firstRecordMs == 0;
     return new SourceReach(
-        topicId, LongStream.of(offsets).boxed().toList(), freshMs, met != null, isAbsent);
+        topicId,
+        LongStream.of(offsets).boxed().toList(),
+        freshMs,
+        met != null,
+        isAbsent || isStillEmpty);
+  }
+
+  /** Since when an open transaction has held records back, or {@link Long#MAX_VALUE}. */
+  long heldSinceMs() {
+    return held == null ? Long.MAX_VALUE : held.askedMs;
   }
 
   boolean isAbsent() {
@@ -129,10 +146,21 @@ final class TableCopier implements AutoCloseable {
     changes.clear();
     placeByKey.clear();
     bytes = 0;
+    while (toLearnFrom < rows.versions() && !hasExample) {
+      hasExample = parser.learnFrom(rows.restate(toLearnFrom++));
+    }
     try {
       lookAtEnds(nowMs);
       for (int taken = 0; taken < mostBytes / 16 && bytes < mostBytes && hasFetched(); taken++) {
-        var record = fetched.remove();
+        var record = fetched.element();
+        if (!parser.hasSchemaOf(record.value(), nowMs - record.timestamp())) {
+          failure =
+              new KafkaException(
+                  "the registry does not give the schema of offset %d of %s"
+                      .formatted(record.offset(), partition(record.partition())));
+          break;
+        }
+        fetched.remove();
         take(record, rows, Math.max(earliestMs, Math.min(record.timestamp(), latestMs)), nowMs);
       }
       if (hasReachedEnds() && sweep(rows, earliestMs, mostBytes, nowMs)) {
@@ -181,6 +209,9 @@ final class TableCopier implements AutoCloseable {
       beginSweep(true);
     }
     topicId = ends.topicId();
+    if (held == null || ends.releases(held.ends.join())) {
+      held = ends.releases(ends) ? null : look;
+    }
     goal = goal == null ? look : goal;
     if (consumer == null || positions.length < ends.offsets().size()) {
       open(ends.offsets().size());
@@ -190,6 +221,7 @@ final class TableCopier implements AutoCloseable {
   private void beginSweep(boolean ofNewTopic) {
     closeConsumer();
     goal = null;
+    held = null;
     positions = new long[0];
     met = new GroupDictionary();
     swept = 0;

@@ -46,6 +46,7 @@ final class TableKeeper implements WorkerThread.Task {
   private volatile TableHistory history;
   private volatile long bytes;
   private volatile boolean hasLoaded;
+  private volatile long heldSinceMs = Long.MAX_VALUE;
   private HistoryTopic topic;
   private StepWriter writer;
   private long next = TableStep.NO_OFFSET;
@@ -66,13 +67,18 @@ final class TableKeeper implements WorkerThread.Task {
     lackOfRoom = new RepeatedFailure("Table " + table.name() + " does not fit in this node");
   }
 
-  /** For any thread, as are the next four. */
+  /** For any thread, as are the next five. */
   TableHistory history() {
     return history;
   }
 
   long bytes() {
     return bytes;
+  }
+
+  /** As {@link TableCopier#heldSinceMs}, which only the node that writes the history knows. */
+  long heldSinceMs() {
+    return heldSinceMs;
   }
 
   /** Whether it has once read all of the history that it can. */
@@ -179,6 +185,7 @@ final class TableKeeper implements WorkerThread.Task {
       return false;
     }
     OptionalLong written = writer.write(times, nowMs);
+    heldSinceMs = writer.copier().heldSinceMs();
     complain(writer.copier(), nowMs);
     writer.copier().badRow().ifPresent(row -> complainOf(row, nowMs));
     if (written.isPresent()) {
@@ -201,7 +208,7 @@ final class TableKeeper implements WorkerThread.Task {
   }
 
   private void complain(TableCopier copier, long nowMs) {
-    boolean isStale = nowMs - copier.reach().freshMs() > SettlingSchedule.MOST_STALE_MS / 3;
+    boolean isStale = nowMs - copier.reach().freshMs() > SettlingSchedule.LONGEST_STEP_MS;
     if (copier.failure().isEmpty()
         || !(isStale || copier.isAbsent())
         || nowMs - complainedMs < COMPLAIN_EVERY_MS) {
@@ -239,6 +246,7 @@ final class TableKeeper implements WorkerThread.Task {
     if (writer != null) {
       writer.close();
       writer = null;
+      heldSinceMs = Long.MAX_VALUE;
     }
   }
 

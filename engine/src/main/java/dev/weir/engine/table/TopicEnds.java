@@ -13,8 +13,13 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
-/** Where each partition of a topic ends, for a reader of committed records. */
-record TopicEnds(String topicId, List<Long> offsets) {
+/**
+ * Where each partition of a topic ends.
+ *
+ * @param offsets for a reader of committed records
+ * @param written for any reader, which is further on if a transaction is open
+ */
+record TopicEnds(String topicId, List<Long> offsets, List<Long> written) {
 
   private static final int PATIENCE_MS = 3000;
 
@@ -29,6 +34,14 @@ record TopicEnds(String topicId, List<Long> offsets) {
   }
 
   private static CompletableFuture<TopicEnds> ask(Admin admin, TopicDescription topic) {
+    return ends(admin, topic, IsolationLevel.READ_COMMITTED)
+        .thenCombine(
+            ends(admin, topic, IsolationLevel.READ_UNCOMMITTED),
+            (offsets, written) -> new TopicEnds(topic.topicId().toString(), offsets, written));
+  }
+
+  private static CompletableFuture<List<Long>> ends(
+      Admin admin, TopicDescription topic, IsolationLevel level) {
     List<TopicPartition> partitions =
         IntStream.range(0, topic.partitions().size())
             .mapToObj(number -> new TopicPartition(topic.name(), number))
@@ -37,14 +50,10 @@ record TopicEnds(String topicId, List<Long> offsets) {
         partitions.stream().collect(Collectors.toMap(each -> each, each -> OffsetSpec.latest()));
     return admin
         .listOffsets(
-            latest, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(PATIENCE_MS))
+            latest, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
         .all()
         .toCompletionStage()
-        .thenApply(
-            ends ->
-                new TopicEnds(
-                    topic.topicId().toString(),
-                    partitions.stream().map(each -> ends.get(each).offset()).toList()))
+        .thenApply(ends -> partitions.stream().map(each -> ends.get(each).offset()).toList())
         .toCompletableFuture();
   }
 
@@ -52,6 +61,11 @@ record TopicEnds(String topicId, List<Long> offsets) {
   boolean isBefore(List<Long> known) {
     return IntStream.range(0, Math.min(known.size(), offsets.size()))
         .anyMatch(partition -> offsets.get(partition) < known.get(partition));
+  }
+
+  /** Whether all that had been written at an earlier look is out from behind open transactions. */
+  boolean releases(TopicEnds earlier) {
+    return !topicId.equals(earlier.topicId) || !isBefore(earlier.written);
   }
 
   boolean isReachedBy(long[] positions) {

@@ -67,9 +67,18 @@ public final class InputTroubleDetector {
                   Severity.ALARM,
                   subject,
                   "The rows of table %s are not known".formatted(table.name()),
-                  "The job reads no events until it has caught up with topic %s. %s"
-                      .formatted(table.topic(), unread),
-                  "See that the topic exists and that nodes may read it. Their logs give the error.");
+                  "The job reads no events until it has caught up with topic %s, which is %d s ahead. %s"
+                      .formatted(table.topic(), table.lagMs() / 1000, unread),
+                  "See that the topic exists, and that nodes may read it and its schemas. Their logs give the error.");
+          case HELD_BACK ->
+              new Trouble(
+                  Cause.BAD_INPUT,
+                  Severity.WARNING,
+                  subject,
+                  "An open transaction holds table %s back".formatted(table.name()),
+                  "It has been open on topic %s for %d s. Changes in it or behind it hold only once it ends."
+                      .formatted(table.topic(), table.lagMs() / 1000),
+                  "Have that topic's producers commit more often, or restart one that hangs.");
           case TOPIC_DELETED ->
               new Trouble(
                   Cause.BAD_INPUT,
@@ -86,7 +95,7 @@ public final class InputTroubleDetector {
                       Severity.WARNING,
                       subject,
                       "Table %s has bad rows".formatted(table.name()),
-                      "%,d of its %,d rows have a missing or illegal value. Events that need one are invalid."
+                      "%,d of its %,d rows have a missing or illegal value. Events that need one are invalid, as are all that find no row if its ON column is one."
                           .formatted(table.badRows(), table.rows()),
                       "'weir check --bootstrap' shows one. Write those rows again.");
         });

@@ -1,5 +1,11 @@
 package dev.weir.engine.table;
 
+import dev.weir.lab.formats.LocalRegistry;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,8 +160,90 @@ class TableKeeperIT {
     assertThatThrownBy(keeper::requireThatItFits).hasMessageContaining("larger heap");
   }
 
+  @Test
+  void noPaneIsSettledOnOldRowsWhileTheTopicCannotBeRead() {
+    AtomicBoolean isCutOff = new AtomicBoolean();
+    InvocationHandler calls =
+        (proxy, method, arguments) -> {
+          if (isCutOff.get()) {
+            throw new TopicAuthorizationException("The test has taken the right away");
+          }
+          return method.invoke(admin, arguments);
+        };
+    Class<?>[] type = {Admin.class};
+    TableKeeper keeper =
+        start((Admin) Proxy.newProxyInstance(getClass().getClassLoader(), type, calls));
+    settle();
+
+    isCutOff.set(true);
+    put("moving", "second");
+    long paneMs = nowMs() + 2000;
+    runUntil(() -> nowMs() > paneMs + 1500);
+    isCutOff.set(false);
+    settle();
+
+    assertThat(ownerOf(keeper.history().rowsAt(paneMs).orElseThrow(), "moving", paneMs))
+        .isEqualTo("second");
+  }
+
+  @Test
+  void itKnowsSinceWhenAnOpenTransactionHasHeldChangesBack() {
+    TableKeeper keeper = start();
+    settle();
+    try (var other = kafka.patient().producer(Map.of("transactional.id", name))) {
+      other.initTransactions();
+      other.beginTransaction();
+      KafkaFutures.await(other.send(new ProducerRecord<>(name, new byte[1], null)));
+      put("moving", "second");
+      runUntil(() -> keeper.heldSinceMs() < nowMs() - 500);
+      other.abortTransaction();
+    }
+
+    awaitOwner(keeper, "moving", "second");
+    runUntil(() -> keeper.heldSinceMs() == Long.MAX_VALUE);
+  }
+
+  @Test
+  void aRowWaitsForASchemaThatTheRegistryDeniesAtFirst() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      String avro = "{topic: NAME-avro, format: avro, registry: '" + registry.address() + "'";
+      var job = JobFile.parse(JOB.replace("{topic: NAME", avro).replace("NAME", name));
+      FollowedTable binary = FollowedTable.of(job).get(0);
+      KafkaFutures.await(
+          admin.createTopics(List.of(new NewTopic(binary.topic(), 1, (short) 1))).all());
+      byte[] value = LocalRegistry.framed(1, new byte[] {2, '7', 6, 'a', 'n', 'n'});
+      KafkaFutures.await(producer.send(new ProducerRecord<>(binary.topic(), new byte[1], value)));
+      TableRows rows = new TableRows(binary);
+      long sentMs = nowMs();
+      try (var copier = new TableCopier(kafka, admin, binary, SourceReach.NOTHING, sentMs)) {
+        Runnable copy = () -> rows.apply(copier.next(rows, 0, 0, 1000, sentMs));
+        runUntil(
+            () -> {
+              copy.run();
+              return rows.rows() > 0 || copier.failure().toString().contains("registry");
+            });
+        registry.register(
+            1,
+            "AVRO",
+            "{'type':'record','name':'C','fields':[{'name':'id','type':'string'},{'name':'owner','type':'string'}]}"
+                .replace('\'', '"'));
+        runUntil(
+            () -> {
+              copy.run();
+              return rows.rows() > 0;
+            });
+      }
+
+      assertThat(rows.badRows()).isZero();
+    }
+  }
+
   private TableKeeper start() {
-    var host = new TableKeeper.Host(kafka, admin, this::nowMs, () -> spareBytes);
+    return start(admin);
+  }
+
+  private TableKeeper start(Admin asked) {
+    var host = new TableKeeper.Host(kafka, asked, this::nowMs, () -> spareBytes);
     keepers.add(new TableKeeper(host, table, () -> new SettlingSchedule(List.of(1000L))));
     return keepers.get(keepers.size() - 1);
   }
@@ -196,7 +284,7 @@ class TableKeeperIT {
 
   private Object ownerOf(TableRows rows, String id, long paneMs) {
     Object[] fields = {id, null};
-    fields[1] = new FollowedRowProbe(table, List.of(0), List.of(0), rows, paneMs).evaluate(fields);
+    fields[1] = new FollowedRowProbe(table, List.of(0), List.of(0), rows, paneMs, false).evaluate(fields);
     return new FollowedCellFormula(table, 1, 1, false, rows).evaluate(fields);
   }
 

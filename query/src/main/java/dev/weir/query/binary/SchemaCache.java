@@ -255,6 +255,11 @@ final class SchemaCache {
         || denial(id, PASSED_FOR).filter(no -> no.atNanos - no.firstNanos >= LAG_NANOS).isPresent();
   }
 
+  /** Whether the registry has just said that it has no schema with an id. */
+  boolean isDenied(int id) {
+    return denial(id, PASSED_FOR).isPresent();
+  }
+
   private void await(int id, CompletableFuture<Boolean> asked) {
     if (!asked.copy().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS).join()) {
       failing = true;

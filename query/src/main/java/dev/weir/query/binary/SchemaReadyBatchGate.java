@@ -1,5 +1,7 @@
 package dev.weir.query.binary;
 
+import java.util.Arrays;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -22,6 +24,18 @@ public final class SchemaReadyBatchGate implements Predicate<EventBatch> {
   @Override
   public boolean test(EventBatch batch) {
     return allIds(batch, schemas::isSettled);
+  }
+
+  /**
+   * The same for one value. No replica lags for so long as an old one's age, so the first answer
+   * about its schema is believed.
+   */
+  public boolean passes(byte[] value, long ageMs) {
+    byte[] head = Arrays.copyOf(value, Long.BYTES);
+    int id = ConfluentFormatReader.idOf(head, 0, value.length);
+    return id < 0
+        || schemas.isSettled(id)
+        || (ageMs > Decoder.SCHEMA_LAG_MS && schemas.isDenied(id));
   }
 
   /** For one who will wait for this batch's schemas, so that they can be asked for together. */

@@ -113,7 +113,8 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
             "more than one table has a column " + name,
             "Say which, as in " + join.alias() + "." + name + ".");
       }
-      index = column < 0 ? index : schema.add(join.field(column));
+      Condition joined = from == null ? Condition.ALWAYS : from.rows();
+      index = column < 0 ? index : schema.add(join.field(column, joined));
     }
     return index;
   }

@@ -72,6 +72,11 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
           scope.schema().add(key.computedBy(new FieldComputation(formula, reached)));
         }
       }
+      if (join.table.followed().isPresent()) {
+        Field row = fields.get(join.rowField);
+        FieldFormula probe = row.computation().orElseThrow().formula();
+        scope.schema().add(row.computedBy(new FieldComputation(probe, reached)));
+      }
       known.add(join.rowField);
     }
   }
@@ -106,8 +111,8 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
             : LookupJoinProbe.index(ofProbe, table, columns, inputs, scope.schema().fields());
     int mostRows = followed.isPresent() ? Integer.MAX_VALUE : table.rows().size();
     Field row = Field.integer(name, 0, mostRows).asOptional();
-    int rowField =
-        scope.schema().add(row.computedBy(new FieldComputation(formula, Condition.ALWAYS)));
+    Condition needed = followed.isPresent() ? NOT_YET_NEEDED : Condition.ALWAYS;
+    int rowField = scope.schema().add(row.computedBy(new FieldComputation(formula, needed)));
     LookupTable joined =
         new LookupTable(
             table.name(), table.columns(), table.rows(), followed.map(FollowedRowProbe::table));
@@ -198,10 +203,14 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     return table.columnNames().indexOf(qualified ? name.substring(alias.length() + 1) : name);
   }
 
-  /** The computed field that holds one of the table's columns. */
-  Field field(int column) {
+  /**
+   * The computed field that holds one of the table's columns.
+   *
+   * @param joined the events that reach this join, such as those of one branch of a UNION ALL
+   */
+  Field field(int column, Condition joined) {
     if (table.followed().isPresent()) {
-      return FollowedCellFormula.field(table.followed().get(), rowField, column, outer);
+      return FollowedCellFormula.field(table.followed().get(), rowField, column, outer, joined);
     }
     return new LookupColumnFormula(
             rowField, table.columns().get(column), table.valuesOf(column), outer)

@@ -21,11 +21,12 @@ public record FollowedCellFormula(
     implements FieldFormula {
 
   /** The computed field that holds a column. Its limits are the declared ones. */
-  public static Field field(FollowedTable table, int rowField, int column, boolean outer) {
+  public static Field field(FollowedTable table, int rowField, int column, boolean outer, Condition joined) {
     Field declared = table.columns().get(column).readAs(FieldReading.STRICT);
     var formula = new FollowedCellFormula(table, rowField, column, outer, null);
+    Condition needed = new Condition.All(List.of(joined, new Condition.Present(rowField, false)));
     return (outer ? declared.asOptional() : declared)
-        .computedBy(new FieldComputation(formula, new Condition.Present(rowField, false)));
+        .computedBy(new FieldComputation(formula, needed));
   }
 
   @Override

@@ -6,18 +6,20 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The version of a followed table's row that an event matches, or null.
+ * The version of a followed table's row that an event matches, or null. It fails instead of giving
+ * null while the table has a row whose join key is unknown, since that may be the event's.
  *
  * @param inputs the event's fields that equal the table's key columns
  * @param scales those fields' scales
  * @param rows null until it is given a pane
+ * @param mayLackRow whether that pane has such a row
  */
 public record FollowedRowProbe(
-    FollowedTable table, List<Integer> inputs, List<Integer> scales, TableRows rows, long paneMs)
+    FollowedTable table, List<Integer> inputs, List<Integer> scales, TableRows rows, long paneMs, boolean mayLackRow)
     implements FieldFormula {
 
   public FollowedRowProbe(FollowedTable table, List<Integer> inputs, List<Integer> scales) {
-    this(table, List.copyOf(inputs), List.copyOf(scales), null, 0);
+    this(table, List.copyOf(inputs), List.copyOf(scales), null, 0, false);
   }
 
   @Override
@@ -25,7 +27,7 @@ public record FollowedRowProbe(
     TableRows found =
         (TableRows)
             shared.computeIfAbsent(table, any -> RowsOfPanes.finderOf(table).find(table, startMs));
-    return new FollowedRowProbe(table, inputs, scales, found, startMs);
+    return new FollowedRowProbe(table, inputs, scales, found, startMs, found.hasRowOfUnknownKey(startMs));
   }
 
   @Override
@@ -39,6 +41,10 @@ public record FollowedRowProbe(
       }
     }
     int version = rows.find(RowCells.spell(key), paneMs);
+    if (version == TableRows.NONE && mayLackRow) {
+      throw new IllegalArgumentException(
+          "it has none, unless a row of topic " + table.topic() + " that cannot be read is its");
+    }
     return version == TableRows.NONE ? null : (Object) (long) version;
   }
 

@@ -1,5 +1,7 @@
 package dev.weir.query.table;
 
+import java.util.Objects;
+import dev.weir.query.binary.SchemaReadyBatchGate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -29,6 +31,7 @@ public final class RowParser {
   private static final int LONGEST_TEXT_BYTES = 4096;
 
   private static final int FRAME_BYTES = 5;
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -43,17 +46,25 @@ public final class RowParser {
   /** Null for JSON. */
   private final RecordReader binary;
 
+  /** Null without a registry. */
+  private final SchemaReadyBatchGate schemas;
+
   private String problem;
+
+  /** A recent row, which shows whether record keys are join keys in this topic. It may be null. */
+  private RowChange example;
 
   public RowParser(FollowedTable table) {
     this.table = table;
     columns = table.columns();
     boolean isJson = table.encoding().kind() == Encoding.Kind.JSON;
     binary = isJson ? null : RecordReaderFactory.of(table.encoding(), columns);
+    schemas = table.encoding().registry().map(SchemaReadyBatchGate::new).orElse(null);
   }
 
   /**
-   * What a record does to the table. One without a key stands for the row that its value names.
+   * What a record does to the table. One without a key stands for the row that its value names. If
+   * nothing shows which events a row is for, its join key is bad, and never a guess.
    *
    * @param rowOf gives a record key's row so far, whose join key a value that cannot be read keeps
    */
@@ -73,21 +84,55 @@ public final class RowParser {
     }
     Object[] cells = new Object[found.length];
     boolean isWellFormed = problem == null;
-    byte[] before = isWellFormed ? null : rowOf.apply(recordKey);
+    byte[] before = isWellFormed || key == null ? null : rowOf.apply(recordKey);
+    boolean trustsKey = isWellFormed || keysNameRows();
     for (int column = 0; column < cells.length; column++) {
       Object member = isWellFormed ? found[column] : null;
       if (member != null || !table.keyColumns().contains(column)) {
         cells[column] = isWellFormed ? judge(column, member) : RowCells.BAD;
       } else if (before != null) {
         cells[column] = RowCells.cell(before, 0, column);
-      } else {
+      } else if (trustsKey && (isWellFormed || key != null)) {
         cells[column] = judge(column, key == null ? null : inKey(key, column));
+      } else {
+        cells[column] = RowCells.BAD;
       }
     }
     byte[] row = RowCells.spell(cells);
     problem = isKept ? problem : null;
-    return new RowChange(
-        key == null ? RowCells.project(row, table.keyColumns()) : key, isKept ? row : null, fromMs);
+    var change =
+        new RowChange(
+            key == null ? RowCells.project(row, table.keyColumns()) : key,
+            isKept ? row : null,
+            fromMs);
+    learnFrom(change);
+    return change;
+  }
+
+  /** Takes a row as an example of how the topic is keyed, unless it is bad or deleted. */
+  public boolean learnFrom(RowChange row) {
+    boolean isGood = row != null && row.cells() != null && !RowCells.hasBad(row.cells());
+    example = isGood ? row : example;
+    return isGood;
+  }
+
+  /** Called only for a value that is not well formed, whose problem it leaves as it is. */
+  private boolean keysNameRows() {
+    return example != null
+        && table.keyColumns().stream()
+            .allMatch(
+                column ->
+                    Objects.equals(
+                        judge(column, inKey(example.recordKey(), column)),
+                        RowCells.cell(example.cells(), 0, column)));
+  }
+
+  /**
+   * Whether {@link #parse} would neither wait for a schema registry, nor take a replica's lag for
+   * a schema that does not exist.
+   */
+  public boolean hasSchemaOf(byte[] value, long ageMs) {
+    return schemas == null || value == null || schemas.passes(value, ageMs);
   }
 
   /** Why the last row has a bad cell, or null if it has none. */
@@ -141,10 +186,15 @@ public final class RowParser {
       List<String> path = columns.get(column).path();
       return at(node, path.subList(path.size() - 1, path.size()));
     }
+    String text = new String(key, UTF_8);
+    if (node.isMissingNode()
+        && (isSerialized || text.chars().anyMatch(c -> c < ' ' || c == REPLACEMENT_CHARACTER))) {
+      return new RecordReader.Unusable("a record key that is neither text nor JSON");
+    }
     if (table.keyColumns().size() > 1) {
       return null;
     }
-    return isSerialized ? at(node, List.of()) : new String(key, UTF_8);
+    return isSerialized ? at(node, List.of()) : text;
   }
 
   /** As {@link FieldValues#set} takes it. */

@@ -21,6 +21,9 @@ public final class TableRows {
 
   static final int NONE = -1;
 
+  /** Stands for every join key that has a bad cell, so that those rows form one chain. */
+  private static final byte[] UNKNOWN_KEY = RowCells.spell(new Object[] {RowCells.BAD});
+
   private static final long FOR_EVER = Long.MAX_VALUE;
   private static final int BYTES_OF_VERSION = 2 * Long.BYTES + 4 * Integer.BYTES;
 
@@ -61,6 +64,11 @@ public final class TableRows {
           }
           return version;
         });
+  }
+
+  /** Whether a pane has a row whose join key is unknown, and so may be that of any event. */
+  public boolean hasRowOfUnknownKey(long paneMs) {
+    return find(UNKNOWN_KEY, paneMs) != NONE;
   }
 
   /** As {@link RowCells#cell}. */
@@ -110,7 +118,7 @@ public final class TableRows {
         latest == NONE
             ? change.fromMs()
             : Math.max(change.fromMs(), current == NONE ? toMs[latest] : fromMs[latest]);
-    int joinKey = after == null ? NONE : number(RowCells.project(after, table.keyColumns()));
+    int joinKey = after == null ? NONE : number(joinKeyOf(after));
     if (current != NONE
         && after != null
         && fromMs[current] == sinceMs
@@ -124,6 +132,11 @@ public final class TableRows {
     if (after != null) {
       write(addVersion(recordKey, joinKey, sinceMs), after);
     }
+  }
+
+  private byte[] joinKeyOf(byte[] row) {
+    byte[] key = RowCells.project(row, table.keyColumns());
+    return RowCells.hasBad(key) ? UNKNOWN_KEY : key;
   }
 
   private void count(byte[] row, int sign) {

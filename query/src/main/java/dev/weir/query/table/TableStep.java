@@ -48,7 +48,7 @@ public record TableStep(
    * @param offsets the next to copy, by partition
    * @param freshMs every change that could be read at this time has been copied
    * @param sweeps whether rows are yet to be deleted that the topic no longer has
-   * @param isAbsent whether the topic has been deleted
+   * @param isAbsent whether the topic has been deleted, and not yet made again and written to
    */
   public record SourceReach(
       String topicId, List<Long> offsets, long freshMs, boolean sweeps, boolean isAbsent) {

@@ -103,6 +103,64 @@ class FollowedTableTest {
     assertThat(rows.badRows()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "campaign:7 => junk",
+        "campaign:7 => {'id':{},'owner':'ann'}",
+        "#7x => {'owner':'ann'}",
+        "\2a => {'owner':'ann'}"
+      })
+  void whileABadRowMayBeAnyEventsThoseThatFindNoRowAreInvalid(String record) {
+    String[] parts = record.replace("#", "\0\0\0\0\1").split(" => ", -1);
+    put("campaign:6", "{'id':6,'owner':'bob'}", 0);
+    put(parts[0], parts[1], 10);
+    put(parts[0], null, 20);
+
+    assertThat(List.of(0, 10, 20))
+        .map(paneMs -> ownerOf("7", paneMs))
+        .containsExactly("no row", "invalid", "no row");
+    assertThat(ownerOf("6", 10)).isEqualTo("bob");
+  }
+
+  @Test
+  void whereKeysNameRowsAnUnreadableOneCostsOnlyItsOwnEvents() {
+    put("6", "{'id':6,'owner':'bob'}", 0);
+    put("7", "junk", 0);
+
+    assertThat(List.of("6", "7", "8"))
+        .map(campaign -> ownerOf(campaign, 0))
+        .containsExactly("bob", "invalid", "no row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'id':7}", "junk"})
+  void aBadRowCostsNoEventOfAUnionsOtherBranch(String value) {
+    Job union =
+        JobFile.parse(
+            """
+            sources:
+              ads: {topic: ads, fields: {campaign: {type: text}}}
+              clicks: {topic: clicks, fields: {campaign: {type: text}}}
+            tables:
+              campaigns:
+                topic: campaigns
+                columns: {id: {type: text}, owner: {type: text}, budget: {type: integer, optional: true}}
+            queries:
+              q:
+                sql: >
+                  SELECT owner, COUNT(*) AS n
+                  FROM (SELECT owner FROM ads JOIN campaigns ON campaign = campaigns.id
+                        UNION ALL SELECT campaign FROM clicks)
+                  GROUP BY TUMBLE(INTERVAL '10' SECOND), owner
+            """);
+    put("k", value, 0);
+
+    assertThat(List.of(0, 1))
+        .map(source -> ownerOf(union, source, rows, "7", 0))
+        .containsExactly("invalid", "7");
+  }
+
   @Test
   void aRowMayBeInAvro() {
     String avro =
@@ -209,9 +267,14 @@ class FollowedTableTest {
   }
 
   private String ownerOf(TableRows among, String campaign, long paneMs) {
+    return ownerOf(job, 0, among, campaign, paneMs);
+  }
+
+  private static String ownerOf(Job job, int source, TableRows among, String campaign, long paneMs) {
     RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), (any, ms) -> among);
     try (offer) {
       Decoder decoder = Decoders.of(job);
+      decoder.beginSource(source);
       decoder.beginBatch(paneMs, null);
       byte[] value = bytes("{'campaign':'" + campaign + "'}");
       Event event = new Event(job.fields().size());

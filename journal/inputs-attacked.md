@@ -1,0 +1,23 @@
+# Several sources and followed tables, attacked
+
+## Stale rows
+
+While a table's topic could not be read, or its copy lagged, panes were settled on the old rows for up to 30 s. A campaign that moved meanwhile was billed to its old advertiser, as exact, for ever.
+
+| Option | Why not |
+|---|---|
+| Show the lag in `status` and a metric only | A bill is made days later, and would still exit 0 |
+| Record which panes were stale, and have bills refuse them | The results are already out as exact, and no recount can mend them, since a settled pane never changes |
+| **Never settle beyond what has been copied** | Chosen. It deletes a rule and two constants |
+
+The cost is smaller than the 30 s suggest. A pane is settled 0.9 of a pane ahead, and a reader that has waited has until that pane's deadline. So an outage under about two windows costs no result, and a longer
+one gives `missing_input` and then a recount with the right rows. The history is itself one partition on one broker, and never had such a grace. With panes of a second or two, the death of a broker that leads
+any partition of the table now flags whole windows, where it flagged only that broker's input.
+
+An open transaction is not treated as an outage. A connector that commits once a minute would then stop the job nearly all the time. Its changes count from the commit, and `status` warns.
+
+## A row that may be any event's
+
+A row whose `ON` columns could not be read matched nothing, so an inner join dropped its events unflagged. So did an unreadable value under a key such as `campaign:7`, which was taken for the join key.
+Such rows now share one chain, and while a pane has one, an event that finds no row is invalid. Applying that to every unreadable value would cost a `LEFT JOIN` all its unmatched events for one junk record, so
+the key is still believed if the topic's other rows are keyed by their `ON` columns. The copier decides that once, and the history records it.
