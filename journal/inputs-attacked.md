@@ -21,3 +21,8 @@ An open transaction is not treated as an outage. A connector that commits once a
 A row whose `ON` columns could not be read matched nothing, so an inner join dropped its events unflagged. So did an unreadable value under a key such as `campaign:7`, which was taken for the join key.
 Such rows now share one chain, and while a pane has one, an event that finds no row is invalid. Applying that to every unreadable value would cost a `LEFT JOIN` all its unmatched events for one junk record, so
 the key is still believed if the topic's other rows are keyed by their `ON` columns. The copier decides that once, and the history records it.
+
+## A key in two partitions
+
+Once partitions are added to a table's topic, a key's old value stays in one and its new value goes to another, and compaction keeps both. A first copy took partitions in any order, so
+the old value could win, with exact answers. Keeping each key's timestamp would cost 8 MB for a million rows and a field in every step. The copier merges the partitions by timestamp instead, up to ends that it has heard, and keeps nothing.

@@ -55,7 +55,8 @@ public final class PastRows {
   }
 
   /**
-   * The same for one who also reads panes that have no exact result, and for those takes any rows.
+   * The same for one who also reads panes that are not settled. No reader has decoded those, so it
+   * takes no rows for them. It still throws for a pane whose rows are gone.
    */
   public static RowsOfPanes.Offer offerOrGuess(KafkaSettings kafka, JobHistory history) {
     return offer(kafka, history, /* guesses= */ true);
@@ -68,8 +69,8 @@ public final class PastRows {
         history.outline(history.latest()).namespace(),
         (table, paneMs) -> {
           PastRows past = byId.computeIfAbsent(table.id(), any -> new PastRows(kafka, table, room));
-          return guesses
-              ? past.find(paneMs).orElseGet(() -> new TableRows(table))
+          return guesses && past.find(paneMs).isEmpty() && !past.isGone(paneMs)
+              ? new TableRows(table)
               : past.require(paneMs);
         });
   }

@@ -44,7 +44,6 @@ final class TableCopier implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
   private static final long LOOK_EVERY_MS = 100;
-  private static final Duration POLL = Duration.ofMillis(20);
 
   /** Kafka's cleaner needs two passes, 15 s apart, to remove a tombstone. */
   private static final long SWEEP_AFTER_MS = 15_000;
@@ -60,8 +59,8 @@ final class TableCopier implements AutoCloseable {
   private final Admin admin;
   private final FollowedTable table;
   private final RowParser parser;
-  private final ArrayDeque<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
-  private KafkaConsumer<byte[], byte[]> consumer;
+  private TimeOrderedRecords records;
+  private List<Long> heardEnds = List.of();
   private String topicId;
   private long freshMs;
   private Look look;
@@ -151,17 +150,12 @@ final class TableCopier implements AutoCloseable {
     }
     try {
       lookAtEnds(nowMs);
-      for (int taken = 0; taken < mostBytes / 16 && bytes < mostBytes && hasFetched(); taken++) {
-        var record = fetched.element();
-        if (!parser.hasSchemaOf(record.value(), nowMs - record.timestamp())) {
-          failure =
-              new KafkaException(
-                  "the registry does not give the schema of offset %d of %s"
-                      .formatted(record.offset(), partition(record.partition())));
-          break;
+      if (records != null) {
+        int left = mostBytes / 16;
+        while (left > 0 && bytes < mostBytes && takeNext(rows, earliestMs, latestMs, nowMs)) {
+          left--;
         }
-        fetched.remove();
-        take(record, rows, Math.max(earliestMs, Math.min(record.timestamp(), latestMs)), nowMs);
+        IntStream.range(0, positions.length).forEach(p -> readTo(p, records.position(p)));
       }
       if (hasReachedEnds() && sweep(rows, earliestMs, mostBytes, nowMs)) {
         freshMs = Math.max(freshMs, goal.askedMs);
@@ -213,7 +207,8 @@ final class TableCopier implements AutoCloseable {
       held = ends.releases(ends) ? null : look;
     }
     goal = goal == null ? look : goal;
-    if (consumer == null || positions.length < ends.offsets().size()) {
+    heardEnds = ends.offsets();
+    if (records == null || positions.length < ends.offsets().size()) {
       open(ends.offsets().size());
     }
   }
@@ -233,27 +228,29 @@ final class TableCopier implements AutoCloseable {
     closeConsumer();
     offsets = Arrays.copyOf(offsets, Math.max(offsets.length, partitions));
     positions = Arrays.copyOf(met == null ? offsets : positions, partitions);
-    consumer = kafka.consumer(Map.of("max.poll.records", 5000, "request.timeout.ms", 5000));
-    consumer.assign(IntStream.range(0, partitions).mapToObj(this::partition).toList());
-    IntStream.range(0, partitions).forEach(p -> consumer.seek(partition(p), positions[p]));
+    records = new TimeOrderedRecords(kafka, table.topic(), positions);
   }
 
   private TopicPartition partition(int number) {
     return new TopicPartition(table.topic(), number);
   }
 
-  private boolean hasFetched() {
-    if (fetched.isEmpty() && consumer != null) {
-      consumer.poll(changes.isEmpty() ? POLL : Duration.ZERO).forEach(fetched::add);
-      for (int number = 0; number < positions.length && fetched.isEmpty(); number++) {
-        try { // Markers, aborted records and compaction all move it without a record.
-          readTo(number, consumer.position(partition(number), Duration.ZERO));
-        } catch (TimeoutException leaderIsUnknown) {
-          // It has not moved, then.
-        }
-      }
+  /** Takes the oldest record that is left, if it can. */
+  private boolean takeNext(TableRows rows, long earliestMs, long latestMs, long nowMs) {
+    var record = records.peek(heardEnds).orElse(null);
+    if (record == null) {
+      return false;
     }
-    return !fetched.isEmpty();
+    if (!parser.hasSchemaOf(record.value(), nowMs - record.timestamp())) {
+      failure =
+          new KafkaException(
+              "the registry does not give the schema of offset %d of %s"
+                  .formatted(record.offset(), partition(record.partition())));
+      return false;
+    }
+    take(record, rows, Math.max(earliestMs, Math.min(record.timestamp(), latestMs)), nowMs);
+    records.remove(record);
+    return true;
   }
 
   private void readTo(int partition, long offset) {
@@ -339,10 +336,9 @@ final class TableCopier implements AutoCloseable {
   }
 
   private void closeConsumer() {
-    fetched.clear();
-    if (consumer != null) {
-      KafkaSettings.closeNow(consumer);
-      consumer = null;
+    if (records != null) {
+      records.close();
+      records = null;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.engine.table;
 
+import org.apache.kafka.clients.admin.NewPartitions;
 import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.lang.reflect.InvocationHandler;
@@ -236,6 +237,27 @@ class TableKeeperIT {
 
       assertThat(rows.badRows()).isZero();
     }
+  }
+
+  @Test
+  void aKeyThatIsInSeveralPartitionsHasItsLatestValue() {
+    KafkaFutures.await(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all());
+    long nowMs = nowMs();
+    for (int first = 0; first < 2; first++) {
+      byte[] key = ("from" + first).getBytes(UTF_8);
+      for (int turn = 0; turn < 2; turn++) {
+        byte[] value = ("{\"owner\":\"turn" + turn + "\"}").getBytes(UTF_8);
+        long sentMs = nowMs + 2L * first + turn;
+        try (var informed = kafka.patient().producer(Map.of("metadata.max.age.ms", 100))) {
+          KafkaFutures.await(
+              informed.send(new ProducerRecord<>(name, (first + turn) % 2, sentMs, key, value)));
+        }
+      }
+    }
+
+    TableRows rows = TableSnapshot.take(kafka, table).rows();
+
+    assertThat(List.of("from0", "from1")).map(id -> ownerOf(rows, id, 0)).containsOnly("turn1");
   }
 
   private TableKeeper start() {

@@ -1,0 +1,98 @@
+package dev.weir.engine.table;
+
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/**
+ * A topic's committed records, with its partitions merged by timestamp. A key is in several once
+ * partitions have been added, or if producers hash differently, and then only timestamps say which
+ * value is its last. One thread owns an instance.
+ */
+final class TimeOrderedRecords implements AutoCloseable {
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+
+  // By partition.
+  private final List<TopicPartition> partitions;
+  private final List<ArrayDeque<ConsumerRecord<byte[], byte[]>>> fetched;
+  private final long[] positions;
+
+  TimeOrderedRecords(KafkaSettings kafka, String topic, long[] from) {
+    positions = from.clone();
+    partitions =
+        IntStream.range(0, from.length).mapToObj(p -> new TopicPartition(topic, p)).toList();
+    fetched =
+        partitions.stream().map(any -> new ArrayDeque<ConsumerRecord<byte[], byte[]>>()).toList();
+    // A fetch that waits for idle partitions holds up the one that is needed.
+    consumer =
+        kafka.consumer(
+            Map.of("max.poll.records", 500, "request.timeout.ms", 5000, "fetch.max.wait.ms", 10));
+    consumer.assign(partitions);
+    partitions.forEach(each -> consumer.seek(each, from[each.partition()]));
+  }
+
+  /** The oldest record before some ends. Empty if none is left, or one has yet to be fetched. */
+  Optional<ConsumerRecord<byte[], byte[]>> peek(List<Long> ends) {
+    ConsumerRecord<byte[], byte[]> oldest = null;
+    for (int p = 0; p < Math.min(positions.length, ends.size()); p++) {
+      while (positions[p] < ends.get(p) && fetched.get(p).isEmpty()) {
+        if (!poll() && positions[p] < ends.get(p)) {
+          return Optional.empty();
+        }
+      }
+      var head = fetched.get(p).peek();
+      if (positions[p] < ends.get(p) && (oldest == null || head.timestamp() < oldest.timestamp())) {
+        oldest = head;
+      }
+    }
+    return Optional.ofNullable(oldest);
+  }
+
+  /** Moves past the record that {@link #peek} gave. */
+  void remove(ConsumerRecord<byte[], byte[]> record) {
+    var queue = fetched.get(record.partition());
+    queue.remove();
+    positions[record.partition()] = queue.isEmpty() ? record.offset() + 1 : queue.peek().offset();
+  }
+
+  /** No record is left in a partition before this offset. */
+  long position(int partition) {
+    return positions[partition];
+  }
+
+  /** Fetches for the partitions that have no record in hand, and says whether any came. */
+  private boolean poll() {
+    List<TopicPartition> wanting =
+        partitions.stream().filter(each -> fetched.get(each.partition()).isEmpty()).toList();
+    consumer.pause(partitions);
+    consumer.resume(wanting);
+    var records = consumer.poll(POLL);
+    records.forEach(record -> fetched.get(record.partition()).add(record));
+    for (TopicPartition each : wanting) {
+      var head = fetched.get(each.partition()).peek();
+      try { // Markers, aborted records and compaction all move it without a record.
+        positions[each.partition()] =
+            head == null ? consumer.position(each, Duration.ZERO) : head.offset();
+      } catch (TimeoutException leaderIsUnknown) {
+        // It has not moved, then.
+      }
+    }
+    return !records.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    KafkaSettings.closeNow(consumer);
+  }
+}
