@@ -31,6 +31,9 @@ final class UncheckedRows {
     for (int row = 0; (mayHideStrays || mayHideAborts) && row < ofRows.size(); row++) {
       GroupSums group = ofRows.get(row);
       for (int source : output.measuredSources()) {
+        if (!sums.input(output.sources().get(source)).skipsAny()) {
+          continue; // It rests on topics that were read in full.
+        }
         var skipped = group.extrapolation(source);
         if ((mayHideStrays && sums.samples().isFarAbove(skipped.exposure()))
             || (mayHideAborts && skipped.amount() > 0)) {
