@@ -82,7 +82,14 @@ final class BillOptions {
     SchemaArchive.doNotWaitForFormerRegistries(history);
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
     List<ExactTotals> totals = source.totalsOf(settings, history, bill);
-    judge(settings, history, totals);
+    double tolerance = history.job(history.latest()).tolerance();
+    if (new BillShortfalls(totals).needsSources(tolerance, accepted)) {
+      System.err.println(
+          "weir: Reading the input, since results do not say which sources their invalid or late"
+              + " events were of. With --accept, results are enough.");
+      totals = bill.recount(settings);
+    }
+    judge(settings, history, totals, tolerance);
     if (bill.spansAnEdit()) {
       System.err.println(
           "weir: The query was edited in this time. Its columns are computed as in the last window.");
@@ -92,12 +99,13 @@ final class BillOptions {
   }
 
   /** Refuses a bill that may be too short, and otherwise says what it lacks. */
-  private void judge(KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
+  private void judge(
+      KafkaSettings settings, JobHistory history, List<ExactTotals> totals, double tolerance) {
     if (!unknownSchemasAreInvalid) {
       MissingSchemaCheck.require(settings, history, totals);
     }
     BillShortfalls shortfalls = new BillShortfalls(totals);
-    shortfalls.requireWithin(history.job(history.latest()).tolerance(), accepted);
+    shortfalls.requireWithin(tolerance, accepted);
     shortfalls.all().forEach(each -> System.err.println("weir: " + each.explanation()));
   }
 

@@ -24,7 +24,8 @@ public record InputFindings(
    *
    * @param lagMs how far its rows are behind its topic, at most
    */
-  public record Table(String name, String topic, int rows, int badRows, long lagMs, TableState state) {}
+  public record Table(
+      String name, String topic, int rows, int badRows, long lagMs, TableState state) {}
 
   /** Whether a table's rows can be used. */
   public enum TableState {

@@ -7,6 +7,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.Sources;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
@@ -31,6 +32,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 
@@ -93,10 +95,17 @@ public record BillFromResults(
     if (!exact.forEachGroup(add)) {
       return Optional.empty();
     }
-    noteShortfalls(
-        exact,
-        stored,
-        sums.where().equals(Condition.ALWAYS) ? Long.MAX_VALUE : fewestEvents(aggregates, sizes));
+    // Results do not say how many events passed a WHERE, but a sum of such a size takes so many.
+    ToLongFunction<Aggregate> fewestEvents =
+        sum ->
+            aggregates.contains(sum)
+                ? (long) (sizes[aggregates.indexOf(sum)] / bill.job().mostPerEvent(sum))
+                : 0;
+    long selected =
+        takesEveryEvent(sums)
+            ? Long.MAX_VALUE
+            : aggregates.stream().mapToLong(fewestEvents).max().orElseThrow();
+    noteShortfalls(exact, stored, selected, fewestEvents);
     if (query.isInEventTime() && bill instanceof Bill.Composed composed) {
       // No result has counted the late events that came after the newest one had closed.
       long endMs = exact.publishedToMs();
@@ -122,21 +131,22 @@ public record BillFromResults(
         .toList();
   }
 
-  /** Results do not say how many events passed a WHERE, but sums of such sizes take so many. */
-  private long fewestEvents(List<Aggregate> aggregates, double[] sizes) {
-    return IntStream.range(0, sizes.length)
-        .mapToLong(i -> (long) (sizes[i] / bill.job().mostPerEvent(aggregates.get(i))))
-        .max()
-        .orElseThrow();
+  /** Of its own sources, which are all that its results count. */
+  private boolean takesEveryEvent(Query query) {
+    return query.where().equals(Condition.ALWAYS)
+        || (bill.job().sources().areSeveral()
+            && query.where().fields().allMatch(field -> field == Sources.FIELD));
   }
 
-  private void noteShortfalls(ExactSums exact, ExactTotals stored, long selected) {
+  private void noteShortfalls(
+      ExactSums exact, ExactTotals stored, long selected, ToLongFunction<Aggregate> fewestEvents) {
     UnusedEvents unused = OldData.readFor(exact::unused);
 
     // An invalid event has no time, and so may be wild too.
     long late = unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid());
     long used = Math.max(0, unused.all() - unused.invalid() - late);
-    stored.countEvents(unused.all(), Math.min(used, selected), unused.invalid(), late);
+    stored.countEvents(
+        unused.all(), Math.min(used, selected), unused.invalid(), late, fewestEvents);
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -16,6 +17,7 @@ public final class BillShortfalls {
   private final List<ExactTotals> parts;
   private final List<Shortfall> shortfalls = new ArrayList<>();
   private final InvalidEventOwners owners = new InvalidEventOwners();
+  private final SourceShares bySource = new SourceShares();
   private final long events;
 
   /** The events that pass the query's WHERE, of which the late ones are a share. */
@@ -26,6 +28,7 @@ public final class BillShortfalls {
     events = sum(ExactTotals::events);
     long invalid = sum(ExactTotals::invalid);
     parts.forEach(part -> owners.absorb(part.invalidOwners()));
+    parts.forEach(part -> bySource.absorb(part.bySource()));
     if (invalid > 0) {
       shortfalls.add(
           new Shortfall(
@@ -96,15 +99,35 @@ public final class BillShortfalls {
     return List.copyOf(shortfalls);
   }
 
+  private List<Shortfall> open(Collection<ShortfallCause> accepted) {
+    return shortfalls.stream().filter(each -> !accepted.contains(each.cause())).toList();
+  }
+
+  private boolean isBeyond(double tolerance, List<Shortfall> open) {
+    return open.stream().mapToDouble(this::shareOf).sum() > tolerance;
+  }
+
+  private Optional<String> sourceBeyond(double tolerance, List<Shortfall> open) {
+    return bySource.beyond(tolerance, open.stream().map(Shortfall::cause).distinct().toList());
+  }
+
+  /** Whether the verdict depends on which sources some events were of, and the parts do not say. */
+  public boolean needsSources(double tolerance, Collection<ShortfallCause> accepted) {
+    List<Shortfall> open = open(accepted);
+    return parts.stream().anyMatch(ExactTotals::guessesSources)
+        && !isBeyond(tolerance, open)
+        && sourceBeyond(tolerance, open).isPresent();
+  }
+
   /**
    * Throws a {@link SetupException} if those that are not accepted add up to more than a share of
-   * the events.
+   * the events, or of those of the sources on which some sum rests.
    */
   public void requireWithin(double tolerance, Collection<ShortfallCause> accepted) {
-    List<Shortfall> open =
-        shortfalls.stream().filter(each -> !accepted.contains(each.cause())).toList();
-    double share = open.stream().mapToDouble(this::shareOf).sum();
-    if (share > tolerance) {
+    List<Shortfall> open = open(accepted);
+    boolean isBeyond = isBeyond(tolerance, open);
+    Optional<String> ofSource = isBeyond ? Optional.empty() : sourceBeyond(tolerance, open);
+    if (isBeyond || ofSource.isPresent()) {
       throw new SetupException(
           ("There is no bill, since it may be off by more than the job's tolerance of %s%%. %s"
                   + " To print it as it is, give --accept %s.")
@@ -113,7 +136,8 @@ public final class BillShortfalls {
                       .movePointRight(2)
                       .stripTrailingZeros()
                       .toPlainString(),
-                  open.stream().map(Shortfall::explanation).collect(joining(" ")),
+                  Stream.concat(open.stream().map(Shortfall::explanation), ofSource.stream())
+                      .collect(joining(" ")),
                   open.stream().map(each -> each.cause().code()).distinct().collect(joining(","))));
     }
   }

@@ -33,6 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -96,6 +97,8 @@ public final class ExactTotals {
   private long events;
   private long invalid;
   private final InvalidEventOwners owners = new InvalidEventOwners();
+  private final SourceShares bySource;
+  private boolean guessesSources;
   private String unreadableSchema;
   private final NavigableMap<Long, Long> eventsWithoutSchema = new TreeMap<>();
 
@@ -120,13 +123,16 @@ public final class ExactTotals {
             .distinct()
             .toList();
     states = newStates();
+    bySource = new SourceShares(compiled.job(), query, aggregates);
     event = new Event(compiled.job().fields().size());
     keyFields = new Event(compiled.job().fields().size());
   }
 
   /** Says which partition the next batches are of. The query must read its source. */
   public void beginPartition(int partition) {
-    decoder.beginSource(compiled.job().sourceOf(partition));
+    int source = compiled.job().sourceOf(partition);
+    decoder.beginSource(source);
+    bySource.beginSource(source);
   }
 
   /** Adds a batch of the pane that begins at a time. */
@@ -154,6 +160,7 @@ public final class ExactTotals {
       }
       unreadableSchema = problem.contains(Decoder.UNREADABLE_SCHEMA) ? problem : unreadableSchema;
       invalid++;
+      bySource.addInvalid();
     }
     boolean keyed = decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields);
     if (keyed) {
@@ -170,7 +177,9 @@ public final class ExactTotals {
     boolean isAdmitted = query.where().test(event);
     long eventClass = isAdmitted ? classifier.classOf(paneStartMs, event) : Classifier.LEFT_OUT;
     if (isAdmitted && valid) {
-      eventsByTiming[TIMINGS.indexOf(classifier.timingOf(paneStartMs, event, at))]++;
+      EventTiming timing = classifier.timingOf(paneStartMs, event, at);
+      eventsByTiming[TIMINGS.indexOf(timing)]++;
+      bySource.add(timing);
     }
     if (eventClass != Classifier.LEFT_OUT) {
       spellGroupKey(eventClass);
@@ -205,6 +214,15 @@ public final class ExactTotals {
     return owners;
   }
 
+  SourceShares bySource() {
+    return bySource;
+  }
+
+  /** Whether it has unused events whose source is unknown. */
+  boolean guessesSources() {
+    return guessesSources;
+  }
+
   /**
    * Adds a group's sums over events that were added up elsewhere.
    *
@@ -228,16 +246,21 @@ public final class ExactTotals {
   }
 
   /**
-   * Counts the events behind such sums. Any invalid one may have passed the query's WHERE.
+   * Counts the events behind such sums. Any invalid one may have passed the query's WHERE, and be
+   * of any source.
    *
    * @param counted no more than passed it and were used
+   * @param fewestEvents the same for each sum
    */
-  public void countEvents(long all, long counted, long invalidOnes, long late) {
+  public void countEvents(
+      long all, long counted, long invalidOnes, long late, ToLongFunction<Aggregate> fewestEvents) {
     events += all;
     invalid += invalidOnes;
     owners.addSelected(invalidOnes);
     eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += counted;
-    countLate(late);
+    eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += late;
+    bySource.addOfAnySource(invalidOnes, late, fewestEvents);
+    guessesSources |= invalidOnes + late > 0;
   }
 
   private List<StateColumn> newStates() {
@@ -282,6 +305,8 @@ public final class ExactTotals {
     events += other.events;
     invalid += other.invalid;
     owners.absorb(other.owners);
+    bySource.absorb(other.bySource);
+    guessesSources |= other.guessesSources;
     unreadableSchema = other.unreadableSchema().orElse(unreadableSchema);
     other.eventsWithoutSchema.forEach(
         (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
@@ -303,8 +328,9 @@ public final class ExactTotals {
     return shortfalls;
   }
 
-  /** Counts late events that were found beyond its input. */
-  public void countLate(long more) {
+  /** Counts late events that were found in a partition, beyond its input. */
+  public void countLate(int partition, long more) {
+    bySource.addLate(compiled.job().sourceOf(partition), more);
     eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += more;
   }
 

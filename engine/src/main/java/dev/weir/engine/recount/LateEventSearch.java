@@ -14,6 +14,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.kafka.log.FetchedBatch;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -52,11 +53,11 @@ record LateEventSearch(
   void addTo(ExactTotals bill, Map<Integer, Long> readTo, int threads) {
     try {
       Queue<Tail> tails = tails(readTo);
-      bill.countLate(
-          IntStream.range(0, Math.min(threads, tails.size()))
-              .parallel()
-              .mapToLong(thread -> count(tails))
-              .sum());
+      IntStream.range(0, Math.min(threads, tails.size()))
+          .parallel()
+          .mapToObj(thread -> count(tails))
+          .toList()
+          .forEach(late -> late.forEach(bill::countLate));
     } catch (KafkaException e) {
       bill.note(
           new Shortfall(
@@ -95,18 +96,21 @@ record LateEventSearch(
         .collect(toMap(each -> input.numberOf(each.getKey()), each -> each.getValue().offset()));
   }
 
-  /** Reads tails until none is left. */
-  private long count(Queue<Tail> tails) {
+  /** Reads tails until none is left, and gives the late events by partition. */
+  private Map<Integer, Long> count(Queue<Tail> tails) {
+    Map<Integer, Long> late = new HashMap<>();
     ExactTotals found = newTotals.get();
     Consumer<FetchedBatch> add = batch -> found.add(closedMs, batch);
     try (var committed = new BlockingBatchFetcher(kafka, input);
         var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, input)) {
       for (Tail tail = tails.poll(); tail != null; tail = tails.poll()) {
+        long before = found.events(EventTiming.LATE);
         found.beginPartition(tail.partition);
         committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
         uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);
+        late.put(tail.partition, found.events(EventTiming.LATE) - before);
       }
     }
-    return found.events(EventTiming.LATE);
+    return late;
   }
 }

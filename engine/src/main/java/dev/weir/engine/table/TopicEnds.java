@@ -49,8 +49,7 @@ record TopicEnds(String topicId, List<Long> offsets, List<Long> written) {
     Map<TopicPartition, OffsetSpec> latest =
         partitions.stream().collect(Collectors.toMap(each -> each, each -> OffsetSpec.latest()));
     return admin
-        .listOffsets(
-            latest, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
+        .listOffsets(latest, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
         .all()
         .toCompletionStage()
         .thenApply(ends -> partitions.stream().map(each -> ends.get(each).offset()).toList())

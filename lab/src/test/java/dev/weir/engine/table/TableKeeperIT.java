@@ -1,12 +1,5 @@
 package dev.weir.engine.table;
 
-import org.apache.kafka.clients.admin.NewPartitions;
-import dev.weir.lab.formats.LocalRegistry;
-import dev.weir.query.table.TableStep.SourceReach;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,24 +9,31 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.e2e.SharedKafka;
+import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.JobFile;
 import dev.weir.query.table.FollowedCellFormula;
 import dev.weir.query.table.FollowedRowProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -306,7 +306,8 @@ class TableKeeperIT {
 
   private Object ownerOf(TableRows rows, String id, long paneMs) {
     Object[] fields = {id, null};
-    fields[1] = new FollowedRowProbe(table, List.of(0), List.of(0), rows, paneMs, false).evaluate(fields);
+    fields[1] =
+        new FollowedRowProbe(table, List.of(0), List.of(0), rows, paneMs, false).evaluate(fields);
     return new FollowedCellFormula(table, 1, 1, false, rows).evaluate(fields);
   }
 

@@ -1,8 +1,8 @@
 package dev.weir.query.binary;
 
-import java.util.Arrays;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 

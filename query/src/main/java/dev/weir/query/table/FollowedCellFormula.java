@@ -21,7 +21,8 @@ public record FollowedCellFormula(
     implements FieldFormula {
 
   /** The computed field that holds a column. Its limits are the declared ones. */
-  public static Field field(FollowedTable table, int rowField, int column, boolean outer, Condition joined) {
+  public static Field field(
+      FollowedTable table, int rowField, int column, boolean outer, Condition joined) {
     Field declared = table.columns().get(column).readAs(FieldReading.STRICT);
     var formula = new FollowedCellFormula(table, rowField, column, outer, null);
     Condition needed = new Condition.All(List.of(joined, new Condition.Present(rowField, false)));

@@ -15,7 +15,12 @@ import java.util.Map;
  * @param mayLackRow whether that pane has such a row
  */
 public record FollowedRowProbe(
-    FollowedTable table, List<Integer> inputs, List<Integer> scales, TableRows rows, long paneMs, boolean mayLackRow)
+    FollowedTable table,
+    List<Integer> inputs,
+    List<Integer> scales,
+    TableRows rows,
+    long paneMs,
+    boolean mayLackRow)
     implements FieldFormula {
 
   public FollowedRowProbe(FollowedTable table, List<Integer> inputs, List<Integer> scales) {
@@ -27,7 +32,8 @@ public record FollowedRowProbe(
     TableRows found =
         (TableRows)
             shared.computeIfAbsent(table, any -> RowsOfPanes.finderOf(table).find(table, startMs));
-    return new FollowedRowProbe(table, inputs, scales, found, startMs, found.hasRowOfUnknownKey(startMs));
+    return new FollowedRowProbe(
+        table, inputs, scales, found, startMs, found.hasRowOfUnknownKey(startMs));
   }
 
   @Override

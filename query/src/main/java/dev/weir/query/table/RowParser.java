@@ -1,7 +1,5 @@
 package dev.weir.query.table;
 
-import java.util.Objects;
-import dev.weir.query.binary.SchemaReadyBatchGate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -16,12 +14,14 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.query.binary.RecordReader;
 import dev.weir.query.binary.RecordReaderFactory;
+import dev.weir.query.binary.SchemaReadyBatchGate;
 import dev.weir.query.format.FieldPaths;
 import dev.weir.query.format.FieldValues;
 import dev.weir.query.message.InvalidEventMessages;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /** Makes rows of the records of a table's topic. One thread owns an instance. */
@@ -128,8 +128,8 @@ public final class RowParser {
   }
 
   /**
-   * Whether {@link #parse} would neither wait for a schema registry, nor take a replica's lag for
-   * a schema that does not exist.
+   * Whether {@link #parse} would neither wait for a schema registry, nor take a replica's lag for a
+   * schema that does not exist.
    */
   public boolean hasSchemaOf(byte[] value, long ageMs) {
     return schemas == null || value == null || schemas.passes(value, ageMs);

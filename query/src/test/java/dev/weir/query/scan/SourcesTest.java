@@ -21,6 +21,9 @@ import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.SamplePlanner;
 import dev.weir.core.merge.WindowSums;
+import dev.weir.core.recount.BillShortfalls;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
@@ -29,16 +32,20 @@ import dev.weir.core.sample.Partial;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs with several sources, from bytes to results. Each source has one partition. */
 class SourcesTest {
@@ -258,6 +265,66 @@ class SourcesTest {
         .containsExactly(1L, 0L);
     assertThat(badClick.answers().get(1).reasons()).isEmpty();
     assertThat(text(badWin.answers().get(0).rows().get(0))).isEqualTo("a=0,1,0,0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"g", "cost"})
+  void aQueryOfASourceThatWasReadInFullIsNotFlaggedForAnotherThatWasSkipped(String by) {
+    Job job =
+        job(
+            OF_WINS,
+            "SELECT %s, COUNT(*) AS n FROM clicks GROUP BY %s, %s".formatted(by, WINDOW, by));
+    List<Written> wins =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> keyed("" + i % 20, "{'g':'%d','cost':10}".formatted(i % 20)))
+            .toList();
+    List<Written> clicks =
+        IntStream.range(0, 2000)
+            .<Written>mapToObj(i -> new Text("{'g':'%d','cost':%d}".formatted(i % 20, i % 3)))
+            .toList();
+
+    Result result = window(job, List.of(wins, clicks, List.of()), 0.05, 1, 1);
+
+    assertThat(result.answers().get(1).reasons()).isEmpty();
+  }
+
+  @Test
+  void aHeavySourceHidesNoLossOfALightOneFromABill() {
+    Written win = keyed("a", "{'g':'a','cost':10}");
+    Written click = new Text("{'g':'a'}");
+    Written junk = new Text("{");
+    List<Written> wins = Collections.nCopies(5000, win);
+    List<Written> withJunk = Stream.concat(wins.stream(), Stream.of(junk)).toList();
+    BillShortfalls ofClicks = billOf(wins, List.of(click, junk));
+
+    assertThatThrownBy(() -> ofClicks.requireWithin(0.001, List.of()))
+        .hasMessageContaining("1 of them are of c, on which alone some columns rest");
+    ofClicks.requireWithin(0.001, List.of(ShortfallCause.INVALID_INPUT));
+    billOf(withJunk, List.of(click)).requireWithin(0.001, List.of());
+  }
+
+  @Test
+  void aBillFromResultsNeedsTheInputOnlyIfALightSourceMayHaveLostTooMuch() {
+    Job job = job(PACING);
+    Function<Long, Boolean> needsInput =
+        fewest -> {
+          var totals =
+              new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
+          totals.countEvents(1_000_000, 999_995, 5, 0, sum -> fewest);
+          return new BillShortfalls(List.of(totals)).needsSources(0.001, List.of());
+        };
+
+    assertThat(List.of(100L, 10_000L)).map(needsInput).containsExactly(true, false);
+  }
+
+  private static BillShortfalls billOf(List<Written> wins, List<Written> clicks) {
+    Job job = job(PACING);
+    var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
+    totals.beginPartition(0);
+    totals.add(0, new SaleBlock(0, wins));
+    totals.beginPartition(1);
+    totals.add(0, new SaleBlock(0, clicks));
+    return new BillShortfalls(List.of(totals));
   }
 
   @Test

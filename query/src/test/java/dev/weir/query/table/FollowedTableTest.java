@@ -270,7 +270,8 @@ class FollowedTableTest {
     return ownerOf(job, 0, among, campaign, paneMs);
   }
 
-  private static String ownerOf(Job job, int source, TableRows among, String campaign, long paneMs) {
+  private static String ownerOf(
+      Job job, int source, TableRows among, String campaign, long paneMs) {
     RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), (any, ms) -> among);
     try (offer) {
       Decoder decoder = Decoders.of(job);
