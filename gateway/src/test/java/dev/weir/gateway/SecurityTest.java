@@ -160,6 +160,31 @@ class SecurityTest {
     assertThat(served.get(PACING + "dashboard?pick=mine").status()).isEqualTo(401);
   }
 
+  @Test
+  void tabsThatShareACampaignEachGetWhatTheirTokenCoversOfIt() throws Exception {
+    Log.Draft window = log.window(1, 0).row("mine", "west", 5).row("ours", "east", 4244);
+    served.add(window.row("ours", "west", 9).commit());
+    Set<String> few = Set.of("mine", "ours", "unseen");
+    for (Map<String, Set<String>> grant :
+        List.of(
+            MINE,
+            Map.of("campaign_id", few),
+            Map.of("campaign_id", few, "region", Set.of("east")),
+            Map.of("campaign_id", few, "region", Set.of("west")))) {
+      String[] token = bearer(new AccessRights(true, grant, false, tomorrowMs));
+      try (var stream = served.follow("dashboard?pick=mine", token)) {
+        stream.next();
+        JsonNode summary = stream.next().data();
+        JsonNode rows =
+            served.get(PACING + "totals?by=campaign_id&last=today", token).json().get("rows");
+
+        assertThat(rows).hasSize(grant.equals(MINE) ? 1 : 2).contains(summary.get("total"));
+        assertThat(summary.get("leaders")).isEqualTo(rows);
+        assertThat(summary.get("groups").asInt()).isEqualTo(rows.size());
+      }
+    }
+  }
+
   private String summary(String[] token) throws IOException {
     try (var stream = served.follow("dashboard?pick=mine", token)) {
       assertThat(stream.next().data().toString()).doesNotContain("theirs");

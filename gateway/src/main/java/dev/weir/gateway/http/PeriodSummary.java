@@ -1,6 +1,7 @@
 package dev.weir.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -14,17 +15,29 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
  * A period at one moment, from which each tab's {@code summary} event is made. All of an event's
- * figures come from the one span, so its parts add up to its total. Immutable.
+ * figures come from the one span, so its parts add up to its total. Thread safe.
  */
 final class PeriodSummary {
 
   private static final int MOST_ROWS = 20;
+  private static final TotalsOrder LARGEST = TotalsOrder.largest(MOST_ROWS);
+
+  /** Each takes about 2 KB. */
+  private static final int MOST_KEPT = 1024;
+
+  /** The total of one value of the first group field, and how it is written. */
+  private record Row(GroupTotal total, SerializedString json) {}
 
   private final ResultStore store;
   private final Query query;
@@ -39,6 +52,9 @@ final class PeriodSummary {
 
   /** For a token that covers every value of the first group field. */
   private final Optional<byte[]> sharedLeaders;
+
+  /** Managers share campaigns, so a row that one tab has needed is kept for the others. */
+  private final Map<GroupFilter, Optional<Row>> kept = new ConcurrentHashMap<>();
 
   private final byte[] fullHeading;
   private final byte[] limitedHeading;
@@ -111,20 +127,17 @@ final class PeriodSummary {
   }
 
   private byte[] own(GroupFilter picked, boolean alone) {
-    List<GroupTotal> seen = store.totals().sum(span, picked, positions(0, 1), alone).totals();
-    GroupTotal total =
-        (seen.isEmpty() ? store.totals().sum(span, picked, new int[0], alone).totals() : seen)
-            .get(0);
+    Optional<Row> seen = rowOf(picked, alone);
+    Row total = seen.or(() -> firstRow(picked, new int[0], alone)).orElseThrow();
     Optional<Ranking> parts =
         Optional.of(positions(1, fields.size()))
             .filter(by -> by.length > 0)
             .map(by -> largest(picked, by, alone));
     return members(
         out -> {
-          out.writeBooleanField("pick_seen", !seen.isEmpty());
+          out.writeBooleanField("pick_seen", seen.isPresent());
           out.writeFieldName("total");
-          List<Field> by = fields.subList(0, total.group().size());
-          JsonFormat.totalRow(out, by, measures, total, span.counts());
+          out.writeRawValue(total.json);
           if (parts.isPresent()) {
             out.writeNumberField("part_count", parts.get().matches());
             rows(out, "parts", fields.subList(1, fields.size()), parts.get());
@@ -133,20 +146,56 @@ final class PeriodSummary {
   }
 
   private byte[] leaders(GroupFilter covered, boolean alone) {
-    int[] by = positions(0, 1);
-    Ranking leaders = largest(covered, by, alone);
+    Optional<NavigableSet<String>> few = covered.allowedAt(0).filter(its -> its.size() <= MOST_ROWS);
+    if (few.isPresent()) {
+      List<Row> all =
+          few.get().stream()
+              .flatMap(value -> rowOf(covered.and(0, Collections.singleton(value)), alone).stream())
+              .sorted(Comparator.comparing(Row::total, LARGEST.ofTotals()))
+              .toList();
+      return leaders(all.size(), all);
+    }
+    Ranking first = largest(covered, positions(0, 1), alone);
+    return leaders(first.matches(), first.first().totals().stream().map(this::written).toList());
+  }
+
+  private static byte[] leaders(int groups, List<Row> first) {
     return members(
         out -> {
-          out.writeNumberField("groups", leaders.matches());
-          rows(out, "leaders", fields.subList(0, by.length), leaders);
+          out.writeNumberField("groups", groups);
+          out.writeArrayFieldStart("leaders");
+          for (Row row : first) {
+            out.writeRawValue(row.json);
+          }
+          out.writeEndArray();
         });
   }
 
+  /** Takes a filter with one value of the first group field. Empty if the period lacks that. */
+  private Optional<Row> rowOf(GroupFilter one, boolean alone) {
+    return kept.size() < MOST_KEPT || kept.containsKey(one)
+        ? kept.computeIfAbsent(one, any -> firstRow(one, positions(0, 1), alone))
+        : firstRow(one, positions(0, 1), alone);
+  }
+
+  private Optional<Row> firstRow(GroupFilter filter, int[] by, boolean alone) {
+    return store.totals().sum(span, filter, by, alone).totals().stream()
+        .findFirst()
+        .map(this::written);
+  }
+
+  private Row written(GroupTotal total) {
+    List<Field> by = fields.subList(0, total.group().size());
+    ByteBuffer json =
+        ChunkedBody.json(out -> JsonFormat.totalRow(out, by, measures, total, span.counts()))
+            .nextChunk();
+    return new Row(total, new SerializedString(StandardCharsets.UTF_8.decode(json).toString()));
+  }
+
   private Ranking largest(GroupFilter filter, int[] by, boolean alone) {
-    TotalsOrder order = TotalsOrder.largest(MOST_ROWS);
     return by.length > 0 && (alone || filter.allowedAt(0).isEmpty())
-        ? Ranking.byEstimates(store.totals(), span, filter, by, order, alone)
-        : Ranking.of(store.totals().sum(span, filter, by, alone), order);
+        ? Ranking.byEstimates(store.totals(), span, filter, by, LARGEST, alone)
+        : Ranking.of(store.totals().sum(span, filter, by, alone), LARGEST);
   }
 
   private int[] positions(int from, int to) {

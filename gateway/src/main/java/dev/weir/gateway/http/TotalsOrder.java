@@ -56,8 +56,12 @@ record TotalsOrder(
   List<GroupTotal> arrange(List<GroupTotal> totals) {
     return totals.stream()
         .filter(total -> matches(total.group()))
-        .sorted(comparator(GroupTotal::group, total -> total.bounds().get(measure).estimate()))
+        .sorted(ofTotals())
         .toList();
+  }
+
+  Comparator<GroupTotal> ofTotals() {
+    return comparator(GroupTotal::group, total -> total.bounds().get(measure).estimate());
   }
 
   /** How many keys match the search, and the first of them in no order. */
