@@ -146,7 +146,8 @@ final class PeriodSummary {
   }
 
   private byte[] leaders(GroupFilter covered, boolean alone) {
-    Optional<NavigableSet<String>> few = covered.allowedAt(0).filter(its -> its.size() <= MOST_ROWS);
+    Optional<NavigableSet<String>> few =
+        covered.allowedAt(0).filter(its -> its.size() <= MOST_ROWS);
     if (few.isPresent()) {
       List<Row> all =
           few.get().stream()

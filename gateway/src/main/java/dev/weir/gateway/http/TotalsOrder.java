@@ -54,10 +54,7 @@ record TotalsOrder(
 
   /** Those that match the search, in order. */
   List<GroupTotal> arrange(List<GroupTotal> totals) {
-    return totals.stream()
-        .filter(total -> matches(total.group()))
-        .sorted(ofTotals())
-        .toList();
+    return totals.stream().filter(total -> matches(total.group())).sorted(ofTotals()).toList();
   }
 
   Comparator<GroupTotal> ofTotals() {

@@ -105,15 +105,21 @@ final class LongHistory implements AutoCloseable {
     return LongStream.iterate(fromMs, ms -> ms < toMs, ms -> ms + WINDOW_MS);
   }
 
-  /** Publishes some windows, in one transaction for each shard. */
+  /**
+   * Publishes some windows, in a transaction for each shard and quarter of an hour. A gateway's
+   * work on a transaction grows with the square of its results, of which a merger's have few.
+   */
   void publish(long fromMs, long toMs) {
     IntStream all = IntStream.range(0, shards.size());
     (fromMs < firstLiveMs ? all.parallel() : all)
         .forEach(
             shard -> {
-              shards.get(shard).beginTransaction();
-              windows(fromMs, toMs).forEach(startMs -> write(startMs, shard));
-              shards.get(shard).commitTransaction();
+              for (long atMs = fromMs; atMs < toMs; atMs += QUARTER_HOUR_MS) {
+                shards.get(shard).beginTransaction();
+                windows(atMs, Math.min(toMs, atMs + QUARTER_HOUR_MS))
+                    .forEach(startMs -> write(startMs, shard));
+                shards.get(shard).commitTransaction();
+              }
             });
   }
 

@@ -4,23 +4,30 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -56,13 +63,20 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
   @Option(names = "--subscribers", description = "Each follows one campaign.")
   private int subscribers = 1000;
 
-  @Option(names = "--rounds", description = "Of 30 s of reads each. The first includes compiling.")
+  @Option(
+      names = "--rounds",
+      description =
+          "Of 30 s of reads each. The first includes compiling. With 0 it only publishes.")
   private int rounds = 4;
 
   @Option(names = "--gateway-cpus", paramLabel = "LIST", description = "Cores to pin gateways to.")
   private String gatewayCpus;
 
-  @Option(names = "--dir", description = "An empty folder for Kafka's data and all logs.")
+  @Option(
+      names = "--dir",
+      description =
+          "A folder for Kafka's data and all logs. If a run with the same groups, days and shards"
+              + " has ended there, its history is used again.")
   private Path folder;
 
   private long publishedToMs;
@@ -72,23 +86,44 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
     folder = folder == null ? Files.createTempDirectory("weir-") : Files.createDirectories(folder);
     String jobText = JobFile.defaultText() + "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
+    Path note = folder.resolve("history-%d-%d-%d".formatted(groups, days, shards));
+    List<String> earlier = Files.exists(note) ? Files.readAllLines(note) : List.of();
+    if (earlier.isEmpty() && Files.exists(folder.resolve("kafka"))) {
+      throw new SetupException(folder + " has no whole history of this size. Empty it.");
+    }
+    Files.deleteIfExists(note); // A run that is stopped leaves windows that it would not tell of.
     Files.writeString(folder.resolve("job.yaml"), jobText);
-    long liveMs = job.windowOf(System.currentTimeMillis());
+    long liveMs =
+        earlier.isEmpty()
+            ? job.windowOf(System.currentTimeMillis())
+            : Long.parseLong(earlier.get(0));
     long firstMs = WindowArithmetic.floor(liveMs, LongHistory.DAY_MS) - days * LongHistory.DAY_MS;
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
         var history = new LongHistory(kafka.settings(), job, shards, groups, liveMs)) {
-      SubscribersBenchCommand.createInput(kafka.settings(), job);
-      try (var first = new GatewayProcess(kafka, folder, "first", gatewayCpus, firstMs)) {
-        first.awaitReady();
-        publishPast(history, first, firstMs, liveMs);
+      if (earlier.isEmpty()) {
+        SubscribersBenchCommand.createInput(kafka.settings(), job);
+        try (var first = new GatewayProcess(kafka, folder, "first", gatewayCpus, firstMs)) {
+          first.awaitReady();
+          long beganNs = System.nanoTime();
+          publishPast(history, first, firstMs, liveMs);
+          say("Published %d days in %.0f s", days, secondsSince(beganNs));
+          awaitRollups(kafka, job);
+          say("Rolled them up in %.0f s", secondsSince(beganNs));
+        }
+      } else {
+        publishedToMs = Long.parseLong(earlier.get(1));
       }
-      long launchedNs = System.nanoTime();
-      int wrong;
-      try (var gateway = new GatewayProcess(kafka, folder, "new", gatewayCpus, firstMs)) {
-        wrong = time(gateway, history, launchedNs);
+      int wrong = 0;
+      if (rounds > 0) {
+        long launchedNs = System.nanoTime();
+        String name = "new-" + publishedToMs;
+        try (var gateway = new GatewayProcess(kafka, folder, name, gatewayCpus, firstMs)) {
+          wrong += time(gateway, history, liveMs, launchedNs);
+        }
+        wrong +=
+            timeBill(kafka, history, WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS));
       }
-      wrong +=
-          timeBill(kafka, history, WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS));
+      Files.writeString(note, liveMs + "\n" + publishedToMs + "\n");
       say("%d wrong. Logs are in %s", wrong, folder);
       return wrong == 0 ? 0 : 1;
     }
@@ -96,7 +131,6 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
 
   private void publishPast(LongHistory history, GatewayProcess gateway, long firstMs, long liveMs)
       throws InterruptedException {
-    long beganNs = System.nanoTime();
     for (publishedToMs = firstMs; publishedToMs < liveMs; ) {
       long fromMs = publishedToMs;
       publishedToMs = Math.min(liveMs, fromMs + 24 * LongHistory.QUARTER_HOUR_MS);
@@ -104,15 +138,35 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
       gateway.await(
           PACING + "latest" + OF_FIRST,
           answer -> answer.path("window_end").asLong(firstMs) >= fromMs);
+      if (publishedToMs % (5 * LongHistory.DAY_MS) == 0) {
+        say("Published up to %s", Instant.ofEpochMilli(publishedToMs));
+      }
     }
     gateway.await(
         PACING + "latest" + OF_FIRST, answer -> answer.path("window_end").asLong() == liveMs);
-    Thread.sleep(10_000 + groups / 25); // It has yet to save the last quarters and days.
-    say("Published and rolled up %d days in %.0f s", days, secondsSince(beganNs));
+  }
+
+  /** Waits until the index of rollups has stopped growing. */
+  private void awaitRollups(LocalKafka kafka, Job job)
+      throws InterruptedException, ExecutionException {
+    var index = new TopicPartition(new TopicNames(job.namespace()).rollups(), 0);
+    try (Admin admin = kafka.settings().admin()) {
+      for (long before = -1, now = 0; now > before; ) {
+        before = now;
+        Thread.sleep(8000 + groups / 80);
+        now =
+            admin
+                .listOffsets(Map.of(index, OffsetSpec.latest()))
+                .partitionResult(index)
+                .get()
+                .offset();
+      }
+    }
   }
 
   /** Gives the number of wrong answers. */
-  private int time(GatewayProcess gateway, LongHistory history, long launchedNs) throws Exception {
+  private int time(GatewayProcess gateway, LongHistory history, long liveMs, long launchedNs)
+      throws Exception {
     var clients =
         new PacedTotalsClients(
             gateway.port(), groups / LongHistory.REGIONS, history, text -> say("Wrong: %s", text));
@@ -123,8 +177,7 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
         List.of(
             today,
             "from="
-                + (WindowArithmetic.floor(publishedToMs, LongHistory.DAY_MS)
-                    - days * LongHistory.DAY_MS));
+                + (WindowArithmetic.floor(liveMs, LongHistory.DAY_MS) - days * LongHistory.DAY_MS));
     gateway.awaitReady();
     for (String range : ranges) {
       clients.check(0, gateway.text(PACING + "totals" + OF_FIRST + range));
@@ -162,13 +215,12 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
   /** Bills the day up to a time, on the gateway's cores. Gives the number of wrong campaigns. */
   private int timeBill(LocalKafka kafka, LongHistory history, long toMs) {
     long fromMs = toMs - LongHistory.DAY_MS;
+    Path output = folder.resolve("bill-" + publishedToMs + ".csv");
     List<String> command =
         InstallDirectory.weir(
             "bill", "--bootstrap=" + kafka.bootstrap(), "--from=" + fromMs, "--to=" + toMs);
     long beganNs = System.nanoTime();
-    try (var bill =
-        ChildProcess.start(
-            GatewayProcess.pinnedTo(gatewayCpus, command), folder.resolve("bill.csv"))) {
+    try (var bill = ChildProcess.start(GatewayProcess.pinnedTo(gatewayCpus, command), output)) {
       bill.awaitExit(Duration.ofMinutes(30));
       say("A day's bill: %.1f s", secondsSince(beganNs));
       Map<String, Long> billed =
