@@ -26,3 +26,30 @@ the key is still believed if the topic's other rows are keyed by their `ON` colu
 
 Once partitions are added to a table's topic, a key's old value stays in one and its new value goes to another, and compaction keeps both. A first copy took partitions in any order, so
 the old value could win, with exact answers. Keeping each key's timestamp would cost 8 MB for a million rows and a field in every step. The copier merges the partitions by timestamp instead, up to ends that it has heard, and keeps nothing.
+
+## A heavy source hid a light one
+
+A bill's tolerance was a share of all the query's events. With conversions at 0.05% of impressions, all of them could be invalid and the bill exit 0. Now it also holds for each set of sources on which some sum rests.
+
+| For `bill`, whose results do not say whose the unused events were | Why not |
+|---|---|
+| Counts by source in each `window` record | Composed windows, rollups and the gateway's disk would all have to carry them. It is the way to mend totals too (SOURCES-1) |
+| Take all of them to be the lightest source's, and refuse | Junk in 0.002% of impressions would refuse a bill beside 1% of clicks |
+| Read the input whenever there is one such event | A month's bill would read a month of input, which has expired |
+| **Take all to be the lightest source's, and read the input only if that would refuse** | Chosen. `--accept` skips the reading |
+
+The doubt of an uncertain cut is still a share of all sources. Those events are in the next bill, and are not lost.
+
+Under overload, a query of clicks alone had exact rows that were flagged `accuracy`: `UncheckedRows` saw that the window had skipped far more than the clicks' partitions had.
+
+## What held
+
+A producer with its own truth fed three sources (JSON, and Avro and Protobuf with a registry) and two tables (Avro and Protobuf) to real nodes, with tumbling, hopping, cumulative and event-time queries.
+Each run took three to four minutes, with 4 s panes, on one broker. Every row and `unlisted` bound of every result and recount was compared with the truth.
+
+| Run | |
+|---|---|
+| Both kinds of timestamp, aborted transactions, partitions and a source added, `kill -9` | No wrong row |
+| Each of two sources deleted and made again, with a restart meanwhile | No wrong row. Only the queries that read the source were flagged |
+| `--exact`; a source and a table renamed, a column changed, tables removed and brought back | No wrong row, and replay was identical. Reordering or removing a source is refused. Renaming a table changes its queries, so no bill spans that |
+| 0.05 CPU, which decoded about a twentieth, and two kills | No bound missed. Bills were right, and replay was identical |

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.gateway.store.ResultStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late and invalid events show in every total that may lack them. Each window has 5,000 events. */
 class UnusedEventsTest {
@@ -92,6 +96,23 @@ class UnusedEventsTest {
     assertThat(total.at("/rows/0/measures/spend/high").asInt(-1)).isZero();
     assertThat(total.at("/rows/0/degraded").asBoolean(true)).isFalse();
     assertThat(total.get("events_invalid").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: SOURCES-1, a heavy source hides a light one's losses from totals",
+      withExceptions = AssertionError.class)
+  void aLightSourceThatLostEveryEventDegradesATotal() throws Exception {
+    String sources = Files.readString(Path.of("..", "examples", "pacing-sources.yaml"));
+    log.change(store, 1, any -> sources);
+    Log.Draft noClicks = log.window(1, 0).row("c1", "east", Log.exact(100), 4996, 0);
+    served.add(withInvalid(noClicks, 4).commit());
+
+    JsonNode total = total(1, 2);
+
+    // Anything else that goes wrong must not pass for the known issue.
+    Objects.requireNonNull(total.at("/rows/0/measures/clicks/high").numberValue());
+    assertThat(total.get("past_tolerance").asBoolean()).isTrue();
   }
 
   @Test
