@@ -30,7 +30,7 @@ import org.apache.kafka.common.header.Header;
  *
  * <p>A live window has every group. The past has them once in each period that becomes a rollup,
  * and a quarter of them twice, so its rollups are of full size at a ninetieth of the writing. That
- * period is a quarter of an hour for the last day, and a day before that.
+ * period is a quarter of an hour for the last 24.5 hours, and a day before that.
  */
 final class LongHistory implements AutoCloseable {
 
@@ -82,7 +82,8 @@ final class LongHistory implements AutoCloseable {
     if (startMs >= firstLiveMs) {
       return factor;
     }
-    long periodMs = startMs >= firstLiveMs - DAY_MS ? QUARTER_HOUR_MS : DAY_MS;
+    long periodMs =
+        startMs >= firstLiveMs - DAY_MS - 2 * QUARTER_HOUR_MS ? QUARTER_HOUR_MS : DAY_MS;
     long windowsLeft = (periodMs - startMs % periodMs) / WINDOW_MS;
     return windowsLeft == 1 || (windowsLeft == 2 && region == 0) ? 90 * factor : 0;
   }

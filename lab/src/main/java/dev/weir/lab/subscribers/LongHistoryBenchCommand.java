@@ -120,8 +120,12 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
         try (var gateway = new GatewayProcess(kafka, folder, name, gatewayCpus, firstMs)) {
           wrong += time(gateway, history, liveMs, launchedNs);
         }
+        // A bill also needs the window after its range. If that has no rollup, it is looked for by
+        // the time of its commit, which in a history that was written just now means all of it.
+        long savedToMs = WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS);
         wrong +=
-            timeBill(kafka, history, WindowArithmetic.floor(liveMs, LongHistory.QUARTER_HOUR_MS));
+            timeBill(kafka, history, "a quarter before", savedToMs - LongHistory.QUARTER_HOUR_MS);
+        wrong += timeBill(kafka, history, "with", savedToMs);
       }
       Files.writeString(note, liveMs + "\n" + publishedToMs + "\n");
       say("%d wrong. Logs are in %s", wrong, folder);
@@ -213,16 +217,16 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
   }
 
   /** Bills the day up to a time, on the gateway's cores. Gives the number of wrong campaigns. */
-  private int timeBill(LocalKafka kafka, LongHistory history, long toMs) {
+  private int timeBill(LocalKafka kafka, LongHistory history, String ending, long toMs) {
     long fromMs = toMs - LongHistory.DAY_MS;
-    Path output = folder.resolve("bill-" + publishedToMs + ".csv");
+    Path output = folder.resolve("bill-" + toMs + "-" + publishedToMs + ".csv");
     List<String> command =
         InstallDirectory.weir(
             "bill", "--bootstrap=" + kafka.bootstrap(), "--from=" + fromMs, "--to=" + toMs);
     long beganNs = System.nanoTime();
     try (var bill = ChildProcess.start(GatewayProcess.pinnedTo(gatewayCpus, command), output)) {
       bill.awaitExit(Duration.ofMinutes(30));
-      say("A day's bill: %.1f s", secondsSince(beganNs));
+      say("A day's bill, ending %s the last rollup: %.1f s", ending, secondsSince(beganNs));
       Map<String, Long> billed =
           bill.output()
               .lines()
