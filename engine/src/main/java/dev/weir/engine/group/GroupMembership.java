@@ -1,5 +1,6 @@
 package dev.weir.engine.group;
 
+import dev.weir.engine.NodeStatusFollower;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.InputIds;

@@ -47,9 +47,14 @@ final class JobTopicRepairLoop {
         .register(context.meters());
   }
 
-  void check() {
+  /** A node that is not elected to repair topics looks only at the job's definition, unless that fails. */
+  void check(boolean isElected) {
     try {
       keepHistory(); // First, so that it repairs no other job's topics.
+      if (!isElected) {
+        report("");
+        return;
+      }
     } catch (KafkaException e) {
       LOG.debug("The job topic may itself need repair", e);
     }

@@ -156,20 +156,29 @@ public final class Node implements AutoCloseable {
       NodeContext context =
           context(options, admin, bootstrap.ownTopics(), producer, meters, retrier);
       keepTables(context, retrier);
-      work(context, options, bootstrap.sessionTimeoutMs(), request);
+      var pipelines = work(context, options, bootstrap.sessionTimeoutMs(), request);
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
-      checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", repairs::check);
+      checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", () -> repairs.check(isElected(pipelines)));
       var misplaced = new MisplacedPartitions(admin, topics, meters);
       checks.every(
           JobTopicWatcher.EVERY_MS,
           "Checking where the job's partitions are",
-          () -> misplaced.check(context.history().get()));
+          () -> misplaced.check(context.history().get(), isElected(pipelines)));
     } else {
       var watcher = new JobTopicWatcher(kafka, admin, topics, history);
       checks.every(
           JobTopicWatcher.EVERY_MS, "Checking the job topic", () -> watcher.check(() -> {}));
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
+  }
+
+  /**
+   * Whether it checks what is the same for every node. The two mergers of shard 0 do, and all nodes
+   * do while no results come.
+   */
+  private boolean isElected(JobVersionPipelines pipelines) {
+    return pipelines.shards(MergerReplicas::shards).contains(0)
+        || nowMs() - pipelines.current().settledBeforeMs() > 3 * job().windowLengthMs();
   }
 
   private void keepTables(NodeContext context, StartupRetrier retrier) {
@@ -241,7 +250,7 @@ public final class Node implements AutoCloseable {
         failure);
   }
 
-  private void work(
+  private JobVersionPipelines work(
       NodeContext context, Options options, int sessionTimeoutMs, StartupJobFileHandler request) {
     ReaderCpuBudget cpu = new ReaderCpuBudget(options.cpus());
     GroupMembership.Offer offer =
@@ -271,6 +280,7 @@ public final class Node implements AutoCloseable {
             context, roles, offer, cpu, pipelines, tables, request::asksFor);
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
+    return pipelines;
   }
 
   /** Completes once the node does its share of the work, which a new one waits for until warm. */

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node is warm once the JIT compiler has been nearly idle for a while. It turns warm in the
  * first half of a window, so that it has time to take its partitions over before they close.
+ * While others are skipping it waits only until it reads as large a share of its input as they do.
  */
 public final class JitWarmUp implements WorkerThread.Task {
 
@@ -39,6 +40,12 @@ public final class JitWarmUp implements WorkerThread.Task {
   /** A close that is further off than this is not waited for. */
   private static final long LONGEST_WAIT_FOR_CLOSE_MS = 10_000;
 
+  /** Readers that read less of their input than this are in need of help. */
+  private static final double SKIPPING_BELOW = 0.95;
+
+  /** The same wait when others are skipping, which leaves a shard's seat time to move. */
+  private static final long LONGEST_URGENT_WAIT_FOR_CLOSE_MS = 3000;
+
   private final NodeContext context;
   private final ReaderCpuBudget cpu;
   private final Supplier<LatestSamplePlans> plans;
@@ -53,6 +60,7 @@ public final class JitWarmUp implements WorkerThread.Task {
   private long measuredMs;
   private long compiledMs = compiledMs();
   private boolean compilerIsIdle;
+  private boolean wouldHelp;
 
   /** A node that is warm from an earlier version of the job stays so. */
   public JitWarmUp(
@@ -76,7 +84,7 @@ public final class JitWarmUp implements WorkerThread.Task {
 
   /** Whether the node is warm, and no close is near. For any thread. */
   public boolean isQuietMoment() {
-    return warm && isGoodMoment(context.clock().nowMs());
+    return warm && isGoodMoment(context.clock().nowMs(), LONGEST_WAIT_FOR_CLOSE_MS);
   }
 
   /** Completes once the node is warm, or has been given work because no warm node was available. */
@@ -117,11 +125,14 @@ public final class JitWarmUp implements WorkerThread.Task {
       compiledMs = totalMs;
       measuredMs = nowMs;
       if (dryRun != null) {
+        double othersShare = dryRun.shareThatOthersRead();
+        wouldHelp |= dryRun.shareRead() >= othersShare && othersShare < SKIPPING_BELOW;
         dryRun.merge();
       }
     }
     boolean hasHadLongEnough = nowMs - startedMs > LONGEST_MS;
-    if ((compilerIsIdle || hasHadLongEnough) && isGoodMoment(nowMs)) {
+    if (((compilerIsIdle || hasHadLongEnough) && isGoodMoment(nowMs, LONGEST_WAIT_FOR_CLOSE_MS))
+        || (wouldHelp && isGoodMoment(nowMs, LONGEST_URGENT_WAIT_FOR_CLOSE_MS))) {
       LOG.info("The node is warm after {} ms", nowMs - startedMs);
       finish();
       warm = true;
@@ -130,7 +141,7 @@ public final class JitWarmUp implements WorkerThread.Task {
   }
 
   /** Whether the last window's result is out, and the next close is still far off. */
-  private boolean isGoodMoment(long nowMs) {
+  private boolean isGoodMoment(long nowMs, long farOffMs) {
     long openWindowMs = context.compiled().job().windowOf(nowMs);
     long untilCloseMs = schedule.endMs(openWindowMs) - nowMs;
     boolean published =
@@ -138,7 +149,7 @@ public final class JitWarmUp implements WorkerThread.Task {
             || nowMs - openWindowMs
                 > Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 4);
     return published
-        && untilCloseMs > Math.min(LONGEST_WAIT_FOR_CLOSE_MS, schedule.windowLengthMs() / 2);
+        && untilCloseMs > Math.min(farOffMs, schedule.windowLengthMs() / 2);
   }
 
   /** Zero in a JVM that has no compiler, which is then as warm as it will get. */

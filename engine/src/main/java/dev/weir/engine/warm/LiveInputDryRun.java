@@ -1,5 +1,8 @@
 package dev.weir.engine.warm;
 
+import dev.weir.core.read.Reader;
+import dev.weir.engine.NodeStatusFollower;
+import dev.weir.engine.NodeStatus;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
@@ -34,6 +37,9 @@ final class LiveInputDryRun implements AutoCloseable {
   private final NodeContext context;
   private final ReaderThreads readerThreads;
   private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
+  private final NodeStatusFollower statuses;
+  private long opened;
+  private long askedMs;
 
   LiveInputDryRun(
       NodeContext real,
@@ -42,6 +48,9 @@ final class LiveInputDryRun implements AutoCloseable {
       List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
     readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
+    statuses = new NodeStatusFollower(real);
+    statuses.poll(status -> {});
+    askedMs = context.clock().nowMs();
     Checkpoint now = Checkpoint.startOf(context.compiled().job().windowOf(context.clock().nowMs()));
     partitions.forEach(partition -> readerThreads.assign(partition, now));
   }
@@ -52,6 +61,26 @@ final class LiveInputDryRun implements AutoCloseable {
         && record.value().length <= MOST_PARTIAL_BYTES) {
       partials.offer(record.value());
     }
+  }
+
+  /** What it has read since the last call, as a share of what has arrived in its partitions. */
+  double shareRead() {
+    List<Reader.Stats> stats = readerThreads.stats();
+    long nowMs = context.clock().nowMs();
+    double arrived = stats.stream().mapToDouble(Reader.Stats::eventsPerSecond).sum() * (double) (nowMs - askedMs) / 1e3;
+    long read = stats.stream().mapToLong(Reader.Stats::opened).sum() - opened;
+    opened += read;
+    askedMs = nowMs;
+    return arrived > 0 ? (double) read / arrived : 0;
+  }
+
+  /** The same of all readers that have reported since the last call; 1 if none has. */
+  double shareThatOthersRead() {
+    List<NodeStatus> heard = new ArrayList<>();
+    statuses.poll(heard::add);
+    double arriving = heard.stream().mapToDouble(NodeStatus::eventsPerSecond).sum();
+    double read = heard.stream().mapToDouble(its -> its.eventsPerSecond() * its.openedShare()).sum();
+    return arriving > 0 ? read / arriving : 1;
   }
 
   /** Drafts and renders a result from the partials that have been made since the last call. */
@@ -85,6 +114,7 @@ final class LiveInputDryRun implements AutoCloseable {
 
   @Override
   public void close() {
+    statuses.close();
     readerThreads.close();
   }
 }

@@ -1,23 +1,21 @@
-package dev.weir.engine.group;
+package dev.weir.engine;
 
-import dev.weir.engine.NodeContext;
-import dev.weir.engine.NodeStatus;
 import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.follow.Inbox;
 import dev.weir.kafka.follow.TopicFollower;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
-/** The nodes' reports, for the group's leader. It begins when first polled, and never waits. */
-final class NodeStatusFollower implements AutoCloseable {
+/** The nodes' reports. It begins when first polled, and never waits. */
+public final class NodeStatusFollower implements AutoCloseable {
   private final NodeContext context;
   private Inbox reports;
 
-  NodeStatusFollower(NodeContext context) {
+  public NodeStatusFollower(NodeContext context) {
     this.context = context;
   }
 
-  void poll(Consumer<NodeStatus> listener) {
+  public void poll(Consumer<NodeStatus> listener) {
     if (reports == null) {
       var partition = new TopicPartition(context.topics().status(), 0);
       reports = new Inbox(context.kafka(), TopicFollower.Lane.CONTROL, partition, FollowFrom.END);
