@@ -13,18 +13,11 @@ final class FetchConnectionState {
   /** Responses are kept short near a close, so congestion is remembered from before it. */
   private static final long CONGESTION_LASTS_MS = 5000;
 
-  /** Each answer in a row that brings nothing lengthens the rest before the next fetch by this. */
-  private static final long REST_FOR_EACH_EMPTY_MS = 10;
-
-  /** Well under the time after which a reader is taken to have stalled. */
-  private static final long LONGEST_REST_MS = 1000;
-
   boolean busy;
   boolean moreWaits;
   long askedMs;
   long trustedMs;
   int turn;
-  long emptyAnswers;
 
   // The speed of its last two responses. One slow response may only be this node's own pause.
   private double bytesPerMs = Double.POSITIVE_INFINITY;
@@ -48,14 +41,6 @@ final class FetchConnectionState {
   /** The most to ask for, so that the response takes little more than a round. */
   double mostBytes(double roundMs) {
     return 1.5 * roundMs * Math.max(bytesPerMs, earlierBytesPerMs);
-  }
-
-  /**
-   * How long it may rest because its partitions have long been silent. It is at most half the time
-   * to the next close, so whatever arrives meanwhile has as long to be read as it took to arrive.
-   */
-  long silentRestMs(long windowEndMs) {
-    return Math.min(Math.min(LONGEST_REST_MS, REST_FOR_EACH_EMPTY_MS * emptyAnswers), (windowEndMs - askedMs) / 2);
   }
 
   boolean isCongested(long nowMs) {

@@ -123,9 +123,8 @@ final class FetchScheduler {
           continue;
         }
       }
-      long restMs = Math.max(pauseMs, silentRestMs(connectionState, entry.getValue()));
       long dueMs =
-          connectionState.moreWaits ? nowMs : Math.min(connectionState.askedMs, nowMs) + restMs;
+          connectionState.moreWaits ? nowMs : Math.min(connectionState.askedMs, nowMs) + pauseMs;
       for (Led led : entry.getValue()) {
         dueMs = Math.min(dueMs, dueAtCloseMs(led.cursor(), connectionState.askedMs));
       }
@@ -136,17 +135,6 @@ final class FetchScheduler {
       }
     }
     return nextMs;
-  }
-
-  private static long silentRestMs(FetchConnectionState connectionState, List<Led> all) {
-    long endMs = Long.MAX_VALUE;
-    for (Led each : all) {
-      if (!each.cursor().isLocated() || each.cursor().backlog() > 0) {
-        return 0;
-      }
-      endMs = Math.min(endMs, each.cursor().windowEndMs());
-    }
-    return connectionState.silentRestMs(endMs);
   }
 
   private Map<Integer, List<Led>> byLeader(List<PartitionCursor> cursors, long nowMs) {
@@ -322,9 +310,6 @@ final class FetchScheduler {
               || fetched.nextOffset(each.fetch().offset()) < fetched.visibleEnd();
     }
     connectionState.moreWaits &= progressed;
-    boolean isSilent =
-        !progressed && answers.size() == asked.size() && answers.values().stream().allMatch(its -> its.outcome() == Outcome.READ);
-    connectionState.emptyAnswers = isSilent ? connectionState.emptyAnswers + 1 : 0;
     if (progressed) {
       connectionState.trustedMs = connectionState.askedMs;
       connectionState.measure(bytes, cursorGroup.roundMs(), log.nowMs());

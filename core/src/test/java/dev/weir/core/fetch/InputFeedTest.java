@@ -51,25 +51,6 @@ class InputFeedTest {
   private long highWatermark = Long.MAX_VALUE;
   private int epoch;
   private long firstEpochEnd;
-  private int fetches;
-
-  @Test
-  void aSilentPartitionIsFetchedSeldomAndYetWhatComesJustBeforeACloseIsReadInTime() {
-    append(4);
-    startReaderAt(4);
-    run((int) ((window(20) - nowMs) / 100));
-    fetches = 0;
-    int rounds = (int) ((window(21) - nowMs) / 100) - 3;
-    run(rounds);
-    assertThat(fetches).isBetween(rounds / 12, rounds / 4);
-
-    append(20, 20);
-    fetches = 0;
-    run(2);
-    assertThat(fetches).isEqualTo(2);
-    run(3);
-    assertThat(missing(20)).hasValue(0);
-  }
 
   @Test
   void aTailThatWasHeardOfAndLostUnreadFlagsItsWindowsAndNoOthers() {
@@ -293,7 +274,6 @@ class InputFeedTest {
   }
 
   private Fetched<EventBatch> fetch(Want want) {
-    fetches++;
     if (want.lastEpoch().orElse(epoch) < epoch && want.offset() > firstEpochEnd) {
       return new Fetched<>(Outcome.DIVERGED, List.of(), firstEpochEnd, -1);
     }
