@@ -38,6 +38,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Merging one partial for each reader](one-partial-per-reader.md)
 - [Placing thousands of partitions](placing-many-partitions.md)
 - [Reading in the leader's zone](zones.md)
+- [What an idle reader costs, and how soon a new one helps](quiet-nodes.md)
 - [Handing a partition over without an overlap](handover.md)
 - [Disturbing one node near a close](disturbances.md)
 - [When is a window closed?](window-clock.md)

@@ -22,3 +22,16 @@ While some readers name no zone, the limit is the share alone. Otherwise the fir
 is read. A reader that skips because its broker is slow uses little CPU, so it asks for little. The same figure serves an autoscaler.
 
 **Counting bytes.** Every client's sockets already pass through `PatientSelector`, which counts by broker id. Addresses would not do: brokers behind one proxy share them.
+
+## Runs
+
+Three brokers with racks, one node in each zone, and 12 partitions, all on three shared cores. One run each.
+
+| Run | Result |
+|---|---|
+| Three nodes of `a85f4f5d` replaced one at a time, by arrival, 2,000 events/s | No window late during the roll, and `verify` passed. Then none of 1.8 MB of input crossed. Weir's own traffic across zones was 1.3 MB in those 20 s |
+| A burst of 42,000 events/s, on nodes of 0.3 CPU | None of 54 MB of input crossed, and 1.5 MB of other traffic did |
+| The controller's zone frozen for 47 s of that burst | One window was late, by 16 s, and the next was flagged for 340 missing events. All bounds held, all recounts came, and the bill was exact |
+
+While the zone was away a third of the input crossed, recounts included: one survivor led eight partitions of twelve, and kept five.
+Once the leaders had moved back nothing crossed again. Each node had had at most five assignments.
