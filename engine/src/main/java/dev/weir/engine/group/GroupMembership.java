@@ -1,6 +1,5 @@
 package dev.weir.engine.group;
 
-import dev.weir.engine.NodeStatusFollower;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.InputIds;
@@ -11,6 +10,7 @@ import dev.weir.engine.CommittedCheckpointText;
 import dev.weir.engine.CpuNeed;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.NodeStatusFollower;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.ReaderThreads;

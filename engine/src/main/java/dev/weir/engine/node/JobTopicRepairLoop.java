@@ -47,7 +47,10 @@ final class JobTopicRepairLoop {
         .register(context.meters());
   }
 
-  /** A node that is not elected to repair topics looks only at the job's definition, unless that fails. */
+  /**
+   * A node that is not elected to repair topics looks only at the job's definition, unless that
+   * fails.
+   */
   void check(boolean isElected) {
     try {
       keepHistory(); // First, so that it repairs no other job's topics.

@@ -158,7 +158,10 @@ public final class Node implements AutoCloseable {
       keepTables(context, retrier);
       var pipelines = work(context, options, bootstrap.sessionTimeoutMs(), request);
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
-      checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", () -> repairs.check(isElected(pipelines)));
+      checks.every(
+          JobTopicWatcher.EVERY_MS,
+          "Checking the job's topics",
+          () -> repairs.check(isElected(pipelines)));
       var misplaced = new MisplacedPartitions(admin, topics, meters);
       checks.every(
           JobTopicWatcher.EVERY_MS,

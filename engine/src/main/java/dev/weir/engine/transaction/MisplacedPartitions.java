@@ -47,7 +47,8 @@ public final class MisplacedPartitions {
   /** A node that is not elected to look reports none. */
   public void check(JobHistory history, boolean isElected) {
     try {
-      Map<String, List<Integer>> found = isHidden || !isElected ? Map.of() : homesOfMisplaced(history);
+      Map<String, List<Integer>> found =
+          isHidden || !isElected ? Map.of() : homesOfMisplaced(history);
       if (!found.isEmpty() && !found.equals(homes)) {
         LOG.warn(
             "Some partitions are away from their transaction coordinator, so a split between brokers could hold results up. Give them these replicas with kafka-reassign-partitions.sh: {}",

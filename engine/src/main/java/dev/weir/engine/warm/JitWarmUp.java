@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * reads the least of its partitions sets the width of every bound. See journal/warm-up.md.
  *
  * <p>A node is warm once the JIT compiler has been nearly idle for a while. It turns warm in the
- * first half of a window, so that it has time to take its partitions over before they close.
- * While others are skipping it waits only until it reads as large a share of its input as they do.
+ * first half of a window, so that it has time to take its partitions over before they close. While
+ * others are skipping it waits only until it reads as large a share of its input as they do.
  */
 public final class JitWarmUp implements WorkerThread.Task {
 
@@ -148,8 +148,7 @@ public final class JitWarmUp implements WorkerThread.Task {
         plans.get().settledBeforeMs() >= openWindowMs
             || nowMs - openWindowMs
                 > Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 4);
-    return published
-        && untilCloseMs > Math.min(farOffMs, schedule.windowLengthMs() / 2);
+    return published && untilCloseMs > Math.min(farOffMs, schedule.windowLengthMs() / 2);
   }
 
   /** Zero in a JVM that has no compiler, which is then as warm as it will get. */

@@ -1,16 +1,16 @@
 package dev.weir.engine.warm;
 
-import dev.weir.core.read.Reader;
-import dev.weir.engine.NodeStatusFollower;
-import dev.weir.engine.NodeStatus;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.NodeStatus;
+import dev.weir.engine.NodeStatusFollower;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
@@ -67,7 +67,10 @@ final class LiveInputDryRun implements AutoCloseable {
   double shareRead() {
     List<Reader.Stats> stats = readerThreads.stats();
     long nowMs = context.clock().nowMs();
-    double arrived = stats.stream().mapToDouble(Reader.Stats::eventsPerSecond).sum() * (double) (nowMs - askedMs) / 1e3;
+    double arrived =
+        stats.stream().mapToDouble(Reader.Stats::eventsPerSecond).sum()
+            * (double) (nowMs - askedMs)
+            / 1e3;
     long read = stats.stream().mapToLong(Reader.Stats::opened).sum() - opened;
     opened += read;
     askedMs = nowMs;
@@ -79,7 +82,8 @@ final class LiveInputDryRun implements AutoCloseable {
     List<NodeStatus> heard = new ArrayList<>();
     statuses.poll(heard::add);
     double arriving = heard.stream().mapToDouble(NodeStatus::eventsPerSecond).sum();
-    double read = heard.stream().mapToDouble(its -> its.eventsPerSecond() * its.openedShare()).sum();
+    double read =
+        heard.stream().mapToDouble(its -> its.eventsPerSecond() * its.openedShare()).sum();
     return arriving > 0 ? read / arriving : 1;
   }
 

@@ -49,8 +49,10 @@ class ZonesIT {
 
       var swap =
           Map.of(
-              new TopicPartition(site.input(), 0), Optional.of(new NewPartitionReassignment(List.of(1))),
-              new TopicPartition(site.input(), 1), Optional.of(new NewPartitionReassignment(List.of(0))));
+              new TopicPartition(site.input(), 0),
+                  Optional.of(new NewPartitionReassignment(List.of(1))),
+              new TopicPartition(site.input(), 1),
+                  Optional.of(new NewPartitionReassignment(List.of(0))));
       admin.alterPartitionReassignments(swap).all().get();
       awaitReading(first, "[1, 3]");
       awaitReading(second, "[0, 2]");
@@ -71,13 +73,15 @@ class ZonesIT {
         .atMost(Site.PATIENCE)
         .untilAsserted(
             () ->
-                assertThat(node.output().lines().filter(line -> line.contains("Reading partitions")))
+                assertThat(
+                        node.output().lines().filter(line -> line.contains("Reading partitions")))
                     .last()
                     .asString()
                     .contains("Reading partitions " + partitions));
   }
 
-  private static double bytes(int port, String kind, String zone) throws IOException, InterruptedException {
+  private static double bytes(int port, String kind, String zone)
+      throws IOException, InterruptedException {
     var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"));
     String name = "weir_%s_bytes_total{broker_zone=\"%s\"} ".formatted(kind, zone);
     return HttpClient.newHttpClient()
