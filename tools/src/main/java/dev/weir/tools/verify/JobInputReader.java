@@ -1,7 +1,6 @@
 package dev.weir.tools.verify;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Sources;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
@@ -50,13 +49,9 @@ final class JobInputReader {
     return stamps.build().max();
   }
 
-  /** Those of the sources that are by arrival, and that every query reads. */
-  List<RecordedCuts> commonCuts() {
-    return IntStream.range(0, bySource.size())
-        .filter(s -> job.queries().stream().allMatch(query -> Sources.has(job.sourcesOf(query), s)))
-        .mapToObj(s -> bySource.get(s).readCuts())
-        .flatMap(Optional::stream)
-        .toList();
+  /** Empty unless the source is by arrival. */
+  Optional<RecordedCuts> cutsOf(int source) {
+    return bySource.get(source).readCuts();
   }
 
   /** See {@link InputTopicReader#census}. */

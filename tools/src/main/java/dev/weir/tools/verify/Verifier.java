@@ -98,7 +98,9 @@ public final class Verifier {
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final JobInputReader input;
-  private final LateCutFlagAudit cutMarks;
+  
+  /** By source. */
+  private final List<LateCutFlagAudit> cutMarks;
 
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
@@ -116,7 +118,7 @@ public final class Verifier {
     this.version = version;
     manifest = version.map(JobVersionUnderAudit::manifest);
     job = version.map(JobVersionUnderAudit::job).orElse(given);
-    cutMarks = new LateCutFlagAudit(!job.rules().isBeforeFormat4());
+    cutMarks = LateCutFlagAudit.bySource(job);
     input = new JobInputReader(kafka, job, manifest);
   }
 
@@ -202,8 +204,9 @@ public final class Verifier {
               isChartered()
                   ? withRecounts(audit, totals, census, owed)
                   : audit.report(census, owed);
-          for (RecordedCuts cuts : input.commonCuts()) {
-            report = cutMarks.addTo(report, cuts);
+          for (int source = 0; source < cutMarks.size(); source++) {
+            Optional<RecordedCuts> cuts = input.cutsOf(source);
+            report = cuts.isPresent() ? cutMarks.get(source).addTo(report, cuts.get()) : report;
           }
           return report;
         }
@@ -229,7 +232,7 @@ public final class Verifier {
         each -> version.map(own -> own.owns(each)).orElse(true),
         each -> {
           totals.add(recounts, each);
-          JsonRows.of(each).forEach(cutMarks::add);
+          JsonRows.of(each).forEach(json -> cutMarks.forEach(marks -> marks.add(json)));
         });
   }
 

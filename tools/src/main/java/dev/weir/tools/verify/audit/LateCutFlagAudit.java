@@ -1,6 +1,9 @@
 package dev.weir.tools.verify.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Sources;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.tools.verify.truth.RecordedCuts;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -20,13 +25,28 @@ public final class LateCutFlagAudit {
   private final Set<Long> unmarkedEdgesMs = new TreeSet<>();
 
   private final boolean mustStateDoubt;
+  private final Set<String> queries;
 
   /** By boundary, the fewest offsets that any window beside it says are in doubt there. */
   private final Map<Long, Long> statedDoubt = new TreeMap<>();
 
   /** Results of formats before 4 cannot state doubt. */
-  public LateCutFlagAudit(boolean mustStateDoubt) {
+  LateCutFlagAudit(boolean mustStateDoubt, Set<String> queries) {
+    this.queries = queries;
     this.mustStateDoubt = mustStateDoubt;
+  }
+
+  /** One for each source, which judges the windows of the queries that read it. */
+  public static List<LateCutFlagAudit> bySource(Job job) {
+    return IntStream.range(0, job.sources().count())
+        .mapToObj(
+            source ->
+                job.queries().stream()
+                    .filter(query -> Sources.has(job.sourcesOf(query), source))
+                    .map(Query::name)
+                    .collect(Collectors.toSet()))
+        .map(queries -> new LateCutFlagAudit(!job.rules().isBeforeFormat4(), queries))
+        .toList();
   }
 
   /** Takes a record of the results or recounts topic. */
@@ -34,6 +54,7 @@ public final class LateCutFlagAudit {
     if (record != null && new String(record, StandardCharsets.UTF_8).contains("\"window\"")) {
       JsonRecords.parse(record, JsonNode.class)
           .filter(json -> json.path("kind").asText().equals("window"))
+          .filter(json -> queries.contains(json.path("query").asText()))
           .filter(json -> json.path("events_missing").isNumber())
           .ifPresent(this::addWindow);
     }

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.query.JobFile;
 import dev.weir.tools.verify.truth.RecordedCuts;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LateCutFlagAuditTest {
@@ -49,12 +52,35 @@ class LateCutFlagAuditTest {
     assertThat(audit(false).violations()).isEmpty();
   }
 
+  @Test
+  void holdsAQueryToTheCutsOfItsOwnSourcesAlone() {
+    Job job =
+        JobFile.parse(
+            """
+            sources:
+              a: {topic: a, fields: {g: {type: text}}}
+              b: {topic: b, fields: {g: {type: text}}}
+            queries:
+              of_a: {sql: "SELECT g, COUNT(*) AS n FROM a GROUP BY TUMBLE(INTERVAL '1' SECOND), g"}
+              of_b: {sql: "SELECT g, COUNT(*) AS n FROM b GROUP BY TUMBLE(INTERVAL '1' SECOND), g"}
+            """);
+    window.put("query", "of_b");
+
+    assertThat(LateCutFlagAudit.bySource(job))
+        .map(marks -> audit(marks, true).violations().stream().anyMatch(v -> v.breach() == BREACH))
+        .containsExactly(false, true);
+  }
+
   private AuditReport audit(boolean endIsByTimestamps) {
+    var marks = new LateCutFlagAudit(true, Set.of(window.get("query").asText()));
+    return audit(marks, endIsByTimestamps);
+  }
+
+  private AuditReport audit(LateCutFlagAudit marks, boolean endIsByTimestamps) {
     long endMs = run.first().windowEndMs;
     RecordedCuts cuts = new RecordedCuts();
     cuts.add(cut(0, false));
     cuts.add(cut(endMs, endIsByTimestamps));
-    LateCutFlagAudit marks = new LateCutFlagAudit(true);
     marks.add(JsonRecords.write(window));
     return marks.addTo(run.audit(), cuts);
   }
