@@ -56,6 +56,34 @@ class ShapeMatcherFuzzTest {
     }
   }
 
+  /** Random damage uses few of the 256 bytes, and a lane's rule is a trick on their bits. */
+  @ParameterizedTest(name = "job {index}")
+  @MethodSource("dev.weir.query.json.VectorJsonFuzzTest#jobs")
+  void noByteInAnyPlaceOfALearntEventIsJudgedDifferently(Job job) {
+    String learnt =
+        """
+        {"Kind":"a text that is longer than one vector","cost":120,"a":[{"cost":-0.5e+3},null],\
+        "bid":{"cost":70,"kind":"\\n\303\251"},"user":{"kind":"k","a":{"b":7}}, "0" : 0}""";
+    Decoder scalar = Decoders.of(job);
+    for (int at = 0; at < learnt.length(); at++) {
+      Decoder vector = Decoders.of(job);
+      List<String> events = new ArrayList<>(List.of(learnt, learnt.substring(0, at)));
+      for (char added = 0; added < 256; added++) {
+        events.add(learnt.substring(0, at) + added + learnt.substring(at));
+        events.add(learnt.substring(0, at) + added + learnt.substring(at + 1));
+      }
+      for (String event : events) {
+        byte[] buffer = amidOthers(event);
+        VectorLoop.SHAPES.setFast(false);
+        var expected = VectorJsonFuzzTest.everyLook(job, scalar, buffer, 0, event.length());
+        VectorLoop.SHAPES.setFast(true);
+        assertThat(VectorJsonFuzzTest.everyLook(job, vector, buffer, 0, event.length()))
+            .as(() -> event)
+            .isEqualTo(expected);
+      }
+    }
+  }
+
   /** A matcher that declined everything would pass the other test. */
   @Test
   void mostWellFormedEventsMatchOnceLearntAndNoOthersEverDo() {
