@@ -10,7 +10,13 @@ up to then. Panes between that close and the change are still counted, since no 
 
 Letting every first window report only its last slide would have been simpler, but would lose the late events of a longer lateness, and a total must not be short.
 
-**What is left.** Two cases can still count an event twice, and never miss one: a new, longer pane that spans the old query's last close, and a shorter
+**What is left (CHANGE-4).** Two cases can still count an event twice, and never miss one: a new, longer pane that spans the old query's last close, and a shorter
 lateness, by which the new query closes windows before the change. Events after that close may be late for its own windows, and a pane does not keep a late event's time.
 
-**Test.** `RandomChangesTest` holds the count to the log, through random changes of columns, panes and earliness.
+| Design, on paper | Against |
+|---|---|
+| Forget the late events of every pane that the old query had reported, in whole or part | A shorter lateness makes events late that were on time before, and the rest of a spanning pane was never reported. Totals would be short, which is worse |
+| Read those panes under both versions, and subtract | It is exact only if both have the same filter. A spanning pane must also be read in parts, and a lead-in knows one version and one length of pane |
+| Let a pane keep each late event's slice | It has no bound on its rows, which is why it keeps only four ages |
+
+**Test.** `LateEventsAcrossChangesTest` has both cases, and checks that neither misses an event. `RandomChangesTest` holds the count to the log, through random changes of columns, panes and earliness.

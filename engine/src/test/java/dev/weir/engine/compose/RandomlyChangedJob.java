@@ -30,6 +30,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** A seeded log of one event a second, and a job that is edited at random while it is written. */
 public final class RandomlyChangedJob {
@@ -68,10 +69,18 @@ public final class RandomlyChangedJob {
 
   /** With {@code cutsWindows}, each change is made as an older build would have made it. */
   public RandomlyChangedJob(SplittableRandom random, boolean cutsWindows) {
-    queries.put(START_MS, RandomQuery.any(random));
+    this(random, cutsWindows, RandomQuery.any(random), query -> query.edited(random));
+  }
+
+  RandomlyChangedJob(
+      SplittableRandom random,
+      boolean cutsWindows,
+      RandomQuery first,
+      UnaryOperator<RandomQuery> edit) {
+    queries.put(START_MS, first);
     versions = new ChangedJob(queries.get(START_MS).job());
     for (int change = 0; change < CHANGES; change++) {
-      RandomQuery next = queries.lastEntry().getValue().edited(random);
+      RandomQuery next = edit.apply(queries.lastEntry().getValue());
       var boundary = new ChangeBoundary(versions, next.job());
       long waitMs = random.nextLong(1, random.nextBoolean() ? 15_000 : 90_000);
       long earliestMs = Math.max(queries.lastKey(), START_MS + 120_000) + waitMs;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.DoubleConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** An {@link InputTopicReader} for each of a job's sources. */

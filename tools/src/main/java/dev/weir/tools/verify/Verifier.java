@@ -98,7 +98,7 @@ public final class Verifier {
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final JobInputReader input;
-  
+
   /** By source. */
   private final List<LateCutFlagAudit> cutMarks;
 
