@@ -52,8 +52,8 @@ enum SourceMutation {
       SourceMutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
   UNREAD_INPUT_GIVEN_NO_WORST_CASE(
       "merge/WindowSums",
-      "missing().getAsLong() * compiled.cap(channel)",
-      "(missing().getAsLong() - coverage.unread()) * compiled.cap(channel)",
+      "input.missing().getAsLong() * compiled.cap(channel)",
+      "(input.missing().getAsLong() - input.unread()) * compiled.cap(channel)",
       "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
       "merge/PhantomReachEstimator",
