@@ -26,6 +26,9 @@ public final class ReaderCpuBudget {
    */
   private static final double MOST_OVERHEAD = 0.4;
 
+  /** The largest share of the CPU that background work may take from reading. */
+  public static final double MOST_RESERVED = 0.25;
+
   /** Above this quota, a merger that competes with two reader threads has over half a core. */
   private static final double ENOUGH_FOR_A_MERGER = 1.5;
 
@@ -38,6 +41,8 @@ public final class ReaderCpuBudget {
   private final AtomicLong readerThreadCpuNs = new AtomicLong();
   private final AtomicLong backgroundCpuNs = new AtomicLong();
   private final AtomicLong yieldingCpuNs = new AtomicLong();
+  private final AtomicLong reservedCpuNs = new AtomicLong();
+  private volatile double reserved;
   private volatile double granted;
   private volatile double overhead;
   private volatile double used;
@@ -68,11 +73,11 @@ public final class ReaderCpuBudget {
   /**
    * Notes CPU time used by background work.
    *
-   * @param yields whether it gives way to reading. If not it is overhead, which readers plan for.
+   * @param yields whether it gives way to reading. If not, readers get that much less.
    */
   public void spentInBackground(long cpuNs, boolean yields) {
     backgroundCpuNs.addAndGet(cpuNs);
-    yieldingCpuNs.addAndGet(yields ? cpuNs : 0);
+    (yields ? yieldingCpuNs : reservedCpuNs).addAndGet(cpuNs);
   }
 
   public double backgroundSeconds() {
@@ -97,9 +102,12 @@ public final class ReaderCpuBudget {
     double elapsedNs = (double) (nowNs - measuredNs);
     used = (totalNs - processCpuNs) / elapsedNs;
     usedInForeground = used - (double) yieldingCpuNs.getAndSet(0) / elapsedNs;
-    double others = Math.min(cpus(), usedInForeground - readerThreadCpuNs.getAndSet(0) / elapsedNs);
+    double taken = reservedCpuNs.getAndSet(0) / elapsedNs;
+    double others =
+        Math.min(cpus(), usedInForeground - taken - readerThreadCpuNs.getAndSet(0) / elapsedNs);
     double kept = ExponentialDecay.kept(elapsedNs / 1e9, OVERHEAD_HALF_LIFE_S);
     overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
+    reserved = Math.min(taken + (reserved - taken) * kept, MOST_RESERVED * cpus());
     measuredNs = nowNs;
     processCpuNs = totalNs;
   }
@@ -111,7 +119,22 @@ public final class ReaderCpuBudget {
 
   /** The cores that are left for reading. */
   public double forReaderThreads() {
-    return cpus() - overhead;
+    return cpus() - overhead - reserved;
+  }
+
+  /** The cores that background work has lately taken from reading. */
+  public double reservedCores() {
+    return reserved;
+  }
+
+  /**
+   * The cores that a reader thread uses while it is busy by the clock. Under a limit that is less
+   * than one, since its time includes that for which it is held back.
+   */
+  public double coresOfBusyReader(int readerThreads) {
+    return isEnforced() && cpus() >= readerThreads
+        ? 1
+        : Math.min(1, forReaderThreads() / readerThreads);
   }
 
   /** Whether the kernel holds the process to {@link #cpus}, so that it need not do so itself. */

@@ -107,14 +107,19 @@ public final class NodeRecountQueue {
         .anyMatch(each -> each.id() == task.requestId && each.wanted().containsKey(task.partition));
   }
 
-  public boolean isOfOpenWindow(Task task) {
-    return requests.stream().anyMatch(each -> each.id() == task.requestId && each.isOpen());
+  public RecountUrgency urgency(Task task) {
+    return requests.stream()
+        .filter(each -> each.id() == task.requestId)
+        .map(RecountRequest::urgency)
+        .findFirst()
+        .orElse(RecountUrgency.ORDINARY);
   }
 
-  /** Whether a task is of a window that is not open, while an open one is wanted. */
+  /** Whether a window of more urgency than a task's is wanted. */
   public boolean isOutranked(Task task) {
-    return !isOfOpenWindow(task)
-        && requests.stream().anyMatch(each -> each.isOpen() && !each.wanted().isEmpty());
+    RecountUrgency own = urgency(task);
+    return requests.stream()
+        .anyMatch(each -> each.urgency().compareTo(own) < 0 && !each.wanted().isEmpty());
   }
 
   /** Notes that a task has ended, whether it was reported or abandoned. */

@@ -66,6 +66,8 @@ public final class RecountBacklog {
   private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
   private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
 
+  private ThinWindows thin = new ThinWindows();
+
   /** Its resume offset is in shard 0's partition of the recounts topic. */
   private PublicationLedger settled;
 
@@ -90,7 +92,14 @@ public final class RecountBacklog {
     saw(windowMs, shard, need);
   }
 
-  /** The same for a job with a composed query, whose panes topic speaks for all its queries. */
+  /** Notes how much of a window a shard's result skipped, before that result is taken. */
+  public void sawSkipped(long windowMs, long events, long unopened) {
+    if (!settled.has(windowMs)) {
+      thin.saw(windowMs, events, unopened);
+    }
+  }
+
+  /** Takes a pane of a job with a composed query, which speaks for all its queries. */
   public void sawPane(long paneMs, int shard, Need need, long nextOffset) {
     paneOffsets[shard] = nextOffset;
     saw(paneMs, shard, need);
@@ -183,29 +192,49 @@ public final class RecountBacklog {
   public void settle(long windowMs, long recountsOffset) {
     incomplete.remove(windowMs);
     waiting.values().forEach(windows -> windows.remove(windowMs));
+    thin.remove(windowMs);
     if (!settled.has(windowMs)) {
       settled =
           settled.plus(windowMs, windowMs + jobAt.apply(windowMs).windowLengthMs(), recountsOffset);
     }
   }
 
-  /** The most needed windows, and among equals the oldest, whose input will expire first. */
+  /**
+   * Open windows, then {@link ThinWindows}, then the others by their need. Among equals the oldest
+   * goes first, whose input will expire first.
+   */
   public List<Long> next(int count) {
     return next(count, windowMs -> true);
   }
 
   /** The same among those that are ready. The others keep their places. */
   public List<Long> next(int count, LongPredicate isReady) {
-    return waiting.values().stream()
-        .flatMap(NavigableSet::stream)
+    return Stream.concat(
+            Stream.concat(
+                waiting.get(Need.OPEN).stream(), thin.thinnestFirst().filter(this::isWaiting)),
+            waiting.values().stream().flatMap(NavigableSet::stream))
+        .distinct()
         .filter(isReady::test)
         .limit(count)
         .toList();
   }
 
-  /** Whether a window awaits a recount because its result missed input. */
-  public boolean isOpen(long windowMs) {
-    return waiting.get(Need.OPEN).contains(windowMs);
+  public RecountUrgency urgency(long windowMs) {
+    if (waiting.get(Need.OPEN).contains(windowMs)) {
+      return RecountUrgency.OPEN;
+    }
+    return thin.has(windowMs) ? RecountUrgency.THIN : RecountUrgency.ORDINARY;
+  }
+
+  /** They are saved in a record of their own, which older builds pass over. */
+  public ThinWindows thinWindows() {
+    return thin;
+  }
+
+  /** Takes the thin windows that were saved with it, or before. */
+  public void restore(ThinWindows saved) {
+    thin = saved;
+    saved.thinnestFirst().filter(settled::has).toList().forEach(saved::remove);
   }
 
   public int waiting(Need need) {

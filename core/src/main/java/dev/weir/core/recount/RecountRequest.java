@@ -13,20 +13,20 @@ import java.util.TreeMap;
  * From the coordinator to all readers: the partitions of a window that are still to be read.
  *
  * @param id is new whenever earlier reports of the window no longer count
- * @param isOpen whether its result missed input. Such requests come before all others.
+ * @param urgency never rises along a list of requests
  */
 public record RecountRequest(
-    long id, long windowMs, Map<Integer, PartitionWindowOffsets> wanted, boolean isOpen) {
+    long id, long windowMs, Map<Integer, PartitionWindowOffsets> wanted, RecountUrgency urgency) {
 
   private static final int VERSION = 1;
 
-  /** For a window that is not open. */
+  /** For a window that is neither open nor thin. */
   public RecountRequest(long id, long windowMs, Map<Integer, PartitionWindowOffsets> wanted) {
-    this(id, windowMs, wanted, false);
+    this(id, windowMs, wanted, RecountUrgency.ORDINARY);
   }
 
-  public RecountRequest asOpen() {
-    return new RecountRequest(id, windowMs, wanted, true);
+  public RecountRequest as(RecountUrgency other) {
+    return new RecountRequest(id, windowMs, wanted, other);
   }
 
   /** Writes all that is wanted now, the most urgent first. */
@@ -36,9 +36,17 @@ public record RecountRequest(
       out.word(request.id).number(request.windowMs).number(request.wanted.size());
       request.wanted.forEach((partition, extent) -> extent.write(out.number(partition)));
     }
-    // Older builds stop reading before this.
-    long open = requests.stream().takeWhile(RecountRequest::isOpen).count();
-    return (open == 0 ? out : out.number(open)).seal();
+    // Older builds stop reading before the second of these, or before both.
+    long open = count(requests, RecountUrgency.OPEN);
+    long thin = count(requests, RecountUrgency.THIN);
+    if (open + thin > 0) {
+      out.number(open);
+    }
+    return (thin == 0 ? out : out.number(thin)).seal();
+  }
+
+  private static long count(List<RecountRequest> requests, RecountUrgency urgency) {
+    return requests.stream().filter(each -> each.urgency == urgency).count();
   }
 
   public static Optional<List<RecountRequest>> parse(byte[] bytes) {
@@ -54,8 +62,12 @@ public record RecountRequest(
       }
       requests.add(request);
     }
-    for (int open = in.remaining() > Integer.BYTES ? in.integer() : 0; open > 0; open--) {
-      requests.set(open - 1, requests.get(open - 1).asOpen());
+    int rank = 0;
+    for (RecountUrgency urgency : List.of(RecountUrgency.OPEN, RecountUrgency.THIN)) {
+      for (int left = in.remaining() > Integer.BYTES ? in.integer() : 0; left > 0; left--) {
+        requests.set(rank, requests.get(rank).as(urgency));
+        rank++;
+      }
     }
     return requests;
   }

@@ -37,9 +37,12 @@ class BurstTrackerTest {
   }
 
   @Test
-  void readersAreToldWhichWindowsAreOpen() {
+  void readersAreToldWhichWindowsAreOpenOrThin() {
     var requests =
-        List.of(new RecountRequest(1, 20, Map.of(), true), new RecountRequest(2, 10, Map.of()));
+        List.of(
+            new RecountRequest(1, 20, Map.of(), RecountUrgency.OPEN),
+            new RecountRequest(3, 30, Map.of(), RecountUrgency.THIN),
+            new RecountRequest(2, 10, Map.of()));
 
     assertThat(RecountRequest.parse(RecountRequest.toBytes(requests))).contains(requests);
   }

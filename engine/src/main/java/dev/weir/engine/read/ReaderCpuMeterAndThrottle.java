@@ -118,11 +118,10 @@ final class ReaderCpuMeterAndThrottle {
    */
   double lap(int readerThreads) {
     long spentNs = time.cpuNs() - lapStartCpuNs;
-    double cores = cores(readerThreads);
     long elapsedNs = time.nowNs() - lapStartNs;
     // The kernel may stop a thread for its quota while it waits for the network, and that wait is
     // not spare time. So under a limit, work is also measured by the CPU time that it took.
-    owedNs += (double) spentNs / (limits(cores) || cpu.cpus() < readerThreads ? cores : 1);
+    owedNs += (double) spentNs / cpu.coresOfBusyReader(readerThreads);
     double busyNs = Math.min((double) elapsedNs, Math.max((double) (elapsedNs - waitedNs), owedNs));
     owedNs = Math.max(0, Math.min(MOST_OWED_NS, owedNs - busyNs));
     cpu.spentReading(spentNs);

@@ -253,7 +253,7 @@ final class LeadInRecount {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptException("The node is stopping");
     }
-    long waitMs = throttle.waitMs(true); // Until it is read, the first windows are open.
+    long waitMs = throttle.waitForOwedMs(); // Until it is read, the first windows are open.
     if (waitMs > 0) {
       WorkerThread.rest(waitMs);
     } else {

@@ -129,7 +129,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (!live.get().replicas().publishing().contains(0)) {
       finish();
     }
-    if ((throttle.isInBurst() && !throttle.isInLastingBurst()) || nowMs() < notBeforeMs) {
+    if (throttle.isBurstWorthWaitingFor() || nowMs() < notBeforeMs) {
       WorkerThread.rest(ROUND_MS / 2);
     } else if (throttle.closingMs() > 0) {
       WorkerThread.rest(throttle.closingMs());
@@ -249,7 +249,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     List<RecountRequest> requests =
         next.stream()
             .filter(w -> inHand.containsKey(w) && !held.containsKey(w))
-            .map(w -> inHand.get(w).request(backlog.isOpen(w)))
+            .map(w -> inHand.get(w).request(backlog.urgency(w)))
             .toList();
     List<Long> ids = requests.stream().map(RecountRequest::id).toList();
     if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs >= ROUND_MS)) {
@@ -282,7 +282,7 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   private boolean write(long windowMs, WindowRecountState window) {
     try (var spool = new RecordSpool(context.heapFor(HeapShare.RECOUNT) / 4)) {
-      var records = window.records(spool);
+      var records = window.records(spool, backlog.urgency(windowMs));
       records.ifPresent(ofShards -> log.publish(windowMs, ofShards, reader));
       return records.isPresent();
     }

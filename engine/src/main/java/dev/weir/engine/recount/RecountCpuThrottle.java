@@ -3,11 +3,14 @@ package dev.weir.engine.recount;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
 import dev.weir.core.recount.BurstTracker;
+import dev.weir.core.recount.RecountUrgency;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.ReaderCpuBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Holds a node's recounts to the CPU that nothing else wants. For any thread.
@@ -15,6 +18,10 @@ import java.util.function.Supplier;
  * <p>A low thread priority would not do. Under a cgroup quota, a thread of any priority spends the
  * same allowance, and then the kernel stops them all. So recounts draw on a token bucket that fills
  * at the rate of the spare CPU, and that is too small to use up a period's quota at once.
+ *
+ * <p>An open or thin window is worth more than a live one's being exact, but less than its target.
+ * So its recount may also have the CPU that readers save by decoding a sample, and none that would
+ * make them skip ({@code journal/thin-windows-first.md}).
  */
 final class RecountCpuThrottle {
 
@@ -46,6 +53,8 @@ final class RecountCpuThrottle {
 
   private long filledNs = System.nanoTime();
   private double creditNs;
+  private boolean takesFromReaders;
+  private long roomMs;
   private final BurstTracker burst = new BurstTracker();
 
   RecountCpuThrottle(LogClock clock, ReaderCpuBudget cpu, Supplier<LivePipelineState> live) {
@@ -74,15 +83,36 @@ final class RecountCpuThrottle {
     return burst.isInBurst(clock.nowMs());
   }
 
-  /** Whether it has been for so long that it may always be. */
-  synchronized boolean isInLastingBurst() {
-    return isInBurst() && burst.isLasting(clock.nowMs());
+  /** Whether it is in a burst that leaves nothing for any recount, and that may soon be over. */
+  synchronized boolean isBurstWorthWaitingFor() {
+    boolean hasRoom = coresBesideSampling() > 0;
+    roomMs = hasRoom ? clock.nowMs() : roomMs;
+    return isInBurst()
+        && !burst.isLasting(clock.nowMs())
+        && clock.nowMs() - roomMs > BurstTracker.CALM_MS;
+  }
+
+  /** Whether a recount of more urgency may get more of the node's CPU than an ordinary one. */
+  synchronized boolean isShort() {
+    return burst.isLasting(clock.nowMs()) || spareCores() < coresBesideSampling();
   }
 
   /** How long a thread must wait before it asks again, or 0 if it may take a step now. */
-  synchronized long waitMs(boolean isOpenWindow) {
+  synchronized long waitMs(RecountUrgency urgency) {
+    return waitMs(urgency, urgency == RecountUrgency.OPEN);
+  }
+
+  /** The same for work that takes only spare CPU, unless a burst lasts. */
+  synchronized long waitForOwedMs() {
+    return waitMs(RecountUrgency.ORDINARY, true);
+  }
+
+  private long waitMs(RecountUrgency urgency, boolean isOwed) {
     long nowNs = System.nanoTime();
-    double cores = Math.max(spareCores(), reservedCores(isOpenWindow));
+    double spare = spareCores();
+    double taken = urgency == RecountUrgency.ORDINARY ? 0 : coresBesideSampling();
+    double cores = Math.max(spare, Math.max(taken, reservedCores(isOwed)));
+    takesFromReaders = cores > spare;
     creditNs = Math.min(creditNs + cores * (double) (nowNs - filledNs), cores * BUCKET_MS * 1e6);
     filledNs = nowNs;
     if (cores == 0) {
@@ -108,14 +138,30 @@ final class RecountCpuThrottle {
     }
     // The CPU measurement is a second old, whereas the arrival rate shows a rise within a tenth of
     // a second.
-    double liveCores =
-        live.get().readerThreads().stats().stream()
-            .mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9)
-            .sum();
-    // That is by the clock, and a reader takes twice as long while it shares a core with a recount.
-    liveCores /= 1 + cpu.yieldingShareOfIdle();
+    double liveCores = liveCores(Reader.Stats::exactNs);
     double spare = Math.min(cpu.idleCores(), cpu.forReaderThreads() - liveCores);
     return Math.max(0, Math.min(spare - HEADROOM * cpu.cpus(), MOST_SHARE * cpu.cpus()));
+  }
+
+  /** What readers could give up, by decoding only a sample, and still read every event. */
+  private double coresBesideSampling() {
+    if (live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::skips)
+        || isBehind()
+        || !live.get().isAvailable()) {
+      return 0;
+    }
+    double room = cpu.forReaderThreads() + cpu.reservedCores() - liveCores(Reader.Stats::scanNs);
+    return Math.max(
+        0, Math.min(room - HEADROOM * cpu.cpus(), ReaderCpuBudget.MOST_RESERVED * cpu.cpus()));
+  }
+
+  /** What readers need for the input that is arriving, at so much time for each event. */
+  private double liveCores(ToDoubleFunction<Reader.Stats> eventNs) {
+    List<Reader.Stats> threads = live.get().readerThreads().stats();
+    double busy =
+        threads.stream().mapToDouble(t -> t.eventsPerSecond() * eventNs.applyAsDouble(t)).sum();
+    // That is by the clock, and a reader takes twice as long while it shares a core with a recount.
+    return busy / 1e9 * cpu.coresOfBusyReader(threads.size()) / (1 + cpu.yieldingShareOfIdle());
   }
 
   /** Runs a step, and charges for its CPU. */
@@ -129,15 +175,15 @@ final class RecountCpuThrottle {
   }
 
   /** As {@link #waitMs}, for a step that is running and takes long. It charges for it so far. */
-  long waitInsideStepMs() {
+  synchronized long waitInsideStepMs(RecountUrgency urgency) {
     charge();
-    return waitMs(true);
+    return waitMs(urgency, true);
   }
 
   private synchronized void charge() {
     long spentNs = THREADS.getCurrentThreadCpuTime() - CHARGED_TO_NS.get();
     CHARGED_TO_NS.set(CHARGED_TO_NS.get() + spentNs);
-    cpu.spentInBackground(spentNs, !burst.isLasting(clock.nowMs()));
+    cpu.spentInBackground(spentNs, !takesFromReaders && !isInBurst());
     creditNs = Math.max(creditNs - (double) spentNs, -cpu.cpus() * MOST_DEBT_MS * 1e6);
   }
 }

@@ -12,6 +12,7 @@ import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.SchemaMiss;
+import dev.weir.core.recount.ThinWindows;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -64,6 +65,7 @@ final class RecountPublisher implements AutoCloseable {
   static final String REQUESTS = "requests";
   static final String REPORT = "report";
   static final String BACKLOG = "backlog";
+  private static final String THIN = "thin";
   private static final String CLAIM = "coordinator";
 
   static final Map<String, Object> PRODUCER =
@@ -161,18 +163,22 @@ final class RecountPublisher implements AutoCloseable {
         new RecountBacklog(
             this::jobAt, shards, context.history().get().first().firstWindowMs(), recountsId);
     Map<String, SchemaMiss> misses = new HashMap<>();
+    var thin = new AtomicReference<>(new ThinWindows());
     reader.read(
         ledger.partition(),
         0,
         claim + 1,
         record -> {
           backlog = ledger.hear(record).orElse(backlog);
-          if (isOfMiss(record)) {
+          if (ledger.isOwn(record, THIN)) {
+            ThinWindows.parse(record.value()).ifPresent(thin::set);
+          } else if (isOfMiss(record)) {
             misses.compute(
                 new String(record.key(), UTF_8), (key, old) -> miss(record).orElse(null));
           }
           return true;
         });
+    backlog.restore(thin.get());
     misses.values().forEach(awaitedSchemas::add);
     settleWhatIsPublished(reader);
     notices = new StragglerNotices(context, reader);
@@ -283,6 +289,8 @@ final class RecountPublisher implements AutoCloseable {
       backlog.passResults(shard, record.offset() + 1);
       needs[shard] = Need.NONE;
     } else if (window.get().isLast()) {
+      backlog.sawSkipped(
+          window.get().windowMs(), window.get().events(), window.get().window().eventsUnopened());
       backlog.saw(window.get().windowMs(), shard, needs[shard], record.offset() + 1);
       needs[shard] = Need.NONE;
     }
@@ -334,7 +342,7 @@ final class RecountPublisher implements AutoCloseable {
   /** Saves the backlog, so that the next coordinator need not read the same results again. */
   void save() {
     writer.begin();
-    send(BACKLOG, backlog.toBytes());
+    sendBacklog();
     awaitedSchemas.takeSpentKeys().forEach(key -> send(key, null));
     writer.commit();
   }
@@ -367,7 +375,7 @@ final class RecountPublisher implements AutoCloseable {
         first == null || isRecounted
             ? Math.max(recountsEndAtClaim, backlog.recountsOffset())
             : KafkaFutures.await(first).offset());
-    send(BACKLOG, backlog.toBytes());
+    sendBacklog();
     writer.commit();
     notices.answer(windowMs + jobAt(windowMs).windowLengthMs());
   }
@@ -412,6 +420,11 @@ final class RecountPublisher implements AutoCloseable {
       String topic, int shard, byte[] value, JobManifest version) {
     return JobVersionHeader.mark(
         new ProducerRecord<>(topic, shard, null, value), version.jobVersion());
+  }
+
+  private void sendBacklog() {
+    send(THIN, backlog.thinWindows().toBytes());
+    send(BACKLOG, backlog.toBytes());
   }
 
   private Future<RecordMetadata> send(String key, byte[] value) {

@@ -2,6 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.RecountUrgency;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
@@ -87,8 +88,8 @@ final class RecountRequestFollower implements WorkerThread.Task {
     return work.isWanted(task);
   }
 
-  synchronized boolean isOfOpenWindow(NodeRecountQueue.Task task) {
-    return work.isOfOpenWindow(task);
+  synchronized RecountUrgency urgency(NodeRecountQueue.Task task) {
+    return work.urgency(task);
   }
 
   synchronized boolean isOutranked(NodeRecountQueue.Task task) {

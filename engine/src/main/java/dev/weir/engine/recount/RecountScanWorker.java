@@ -98,10 +98,10 @@ final class RecountScanWorker implements WorkerThread.Task {
       }
     } else if (!requests.isWanted(task)) {
       endTask();
-    } else if (throttle.isInLastingBurst() && requests.isOutranked(task)) {
-      endTask(); // What little CPU there is goes to the open window first.
+    } else if (requests.isOutranked(task) && throttle.isShort()) {
+      endTask(); // What little CPU there is goes to the more urgent window first.
     } else {
-      long waitMs = throttle.waitMs(requests.isOfOpenWindow(task));
+      long waitMs = throttle.waitMs(requests.urgency(task));
       if (waitMs > 0) {
         WorkerThread.rest(waitMs);
       } else {

@@ -16,6 +16,7 @@ import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountAssembler;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.RecountResultBuilder;
+import dev.weir.core.recount.RecountUrgency;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.HeapShare;
@@ -156,8 +157,8 @@ final class WindowRecountState {
     return new TopicPartition(context.topics().recountPartials(), shard);
   }
 
-  RecountRequest request(boolean isOpen) {
-    return new RecountRequest(requestId, windowMs, new TreeMap<>(wanted), isOpen);
+  RecountRequest request(RecountUrgency urgency) {
+    return new RecountRequest(requestId, windowMs, new TreeMap<>(wanted), urgency);
   }
 
   /** The first report of each partition counts. */
@@ -189,8 +190,10 @@ final class WindowRecountState {
    * Each shard's records; empty if the partials or the input have gone, so that it must begin
    * again.
    */
-  Optional<List<ShardRecount>> records(RecordSpool spool) {
-    adding = new AddingTime(context.clock()::nowMs, throttle::waitInsideStepMs, WorkerThread::rest);
+  Optional<List<ShardRecount>> records(RecordSpool spool, RecountUrgency urgency) {
+    adding =
+        new AddingTime(
+            context.clock()::nowMs, () -> throttle.waitInsideStepMs(urgency), WorkerThread::rest);
     List<ShardRecount> all = new ArrayList<>();
     for (int shard = 0; shard < partialsFrom.length; shard++) {
       Optional<ShardRecount> records = records(shard, spool);
