@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.PartitionTail;
-import dev.weir.kafka.log.SoundCopies;
+import dev.weir.kafka.follow.PartitionTail;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,8 +87,8 @@ final class ExportProgress {
       try {
         progress.followRows(
             p ->
-                new PartitionTail(PartitionTail.consumersOf(kafka), new TopicPartition(into, p), 0)
-                    .withSoundCopies(lost -> new SoundCopies(kafka, lost)::poll));
+                new PartitionTail(PartitionTail.readersOf(kafka), new TopicPartition(into, p), 0)
+                    .withSoundCopies());
       } catch (TopicAuthorizationException mayOnlyWrite) {
         // The group's offsets are all that it has.
       }

@@ -1,6 +1,6 @@
 package dev.weir.cli.export;
 
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

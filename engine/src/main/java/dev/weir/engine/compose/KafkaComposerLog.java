@@ -28,7 +28,7 @@ import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -291,7 +291,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       return false;
     }
     boolean[] mayHaveThem = {false};
-    new PartitionTail(PartitionTail.consumersOf(context.kafka()), topics.output(), 0)
+    new PartitionTail(PartitionTail.readersOf(context.kafka()), topics.output(), 0)
         .read(
             IsolationLevel.READ_UNCOMMITTED,
             record -> {
@@ -321,7 +321,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private Optional<ComposerLedger> lastCopyIn(
       TopicPartition witness, CopyFinder finder, long fromClosedMs) {
-    var tail = new PartitionTail(PartitionTail.consumersOf(context.kafka()), witness, fromClosedMs);
+    var tail = new PartitionTail(PartitionTail.readersOf(context.kafka()), witness, fromClosedMs);
     Predicate<ComposerLedger> isNews = copy -> copy.closedMs() >= fromClosedMs;
     return ledger.copiesIn(tail, finder, isNews).stream()
         .filter(isNews)

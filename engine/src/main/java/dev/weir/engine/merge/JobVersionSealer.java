@@ -11,7 +11,7 @@ import dev.weir.engine.transaction.LedgerConsumer;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ public final class JobVersionSealer {
           ledger.last().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
       if (ledger.isInDoubt()) {
         last =
-            new LedgerRecovery(PartitionTail.consumersOf(kafka), version, job, shard)
+            new LedgerRecovery(PartitionTail.readersOf(kafka), version, job, shard)
                 .recover(last, true);
       }
       return new Reading(last, consumer.ledgerPosition());

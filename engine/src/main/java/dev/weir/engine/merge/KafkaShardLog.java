@@ -26,7 +26,7 @@ import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
@@ -254,7 +254,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         leader == null ? context.kafka() : context.kafka().at(KafkaInternalRules.address(leader));
     recovered =
         new LedgerRecovery(
-                PartitionTail.consumersOf(kafka),
+                PartitionTail.readersOf(kafka),
                 context.manifest(),
                 context.compiled().job(),
                 shard)

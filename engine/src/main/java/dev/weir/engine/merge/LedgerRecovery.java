@@ -8,7 +8,8 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.engine.transaction.Ledger.CopyFinder;
 import dev.weir.kafka.JobVersionHeader;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.Arrays;
@@ -17,7 +18,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -37,18 +37,18 @@ final class LedgerRecovery {
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRecovery.class);
 
-  private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
+  private final Function<IsolationLevel, TopicReader> readers;
   private final JobManifest version;
   private final Job job;
   private final TopicNames topics;
   private final int shard;
 
   LedgerRecovery(
-      Function<IsolationLevel, Consumer<byte[], byte[]>> consumers,
+      Function<IsolationLevel, TopicReader> readers,
       JobManifest version,
       Job job,
       int shard) {
-    this.consumers = consumers;
+    this.readers = readers;
     this.version = version;
     this.job = job;
     this.shard = shard;
@@ -124,7 +124,7 @@ final class LedgerRecovery {
   }
 
   private PartitionTail tail(String topic, PublicationLedger known) {
-    return new PartitionTail(consumers, new TopicPartition(topic, shard), known.settledBeforeMs());
+    return new PartitionTail(readers, new TopicPartition(topic, shard), known.settledBeforeMs());
   }
 
   private Optional<Long> ownWindowOf(ConsumerRecord<byte[], byte[]> record) {

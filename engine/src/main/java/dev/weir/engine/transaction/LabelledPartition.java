@@ -4,7 +4,8 @@ import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
 import dev.weir.kafka.CommitLabel;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.follow.TopicReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -25,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param writers the {@linkplain CommitLabel#writerOf hashes} of all that writer's ids
  */
 record LabelledPartition(
-    Function<IsolationLevel, Consumer<byte[], byte[]>> consumers,
+    Function<IsolationLevel, TopicReader> readers,
     TopicPartition partition,
     Set<Long> writers) {
   enum Outcome {
@@ -38,7 +38,7 @@ record LabelledPartition(
   /** Whether the record at an offset is this writer's. */
   boolean isOwn(long offset) {
     boolean[] isOwn = {false};
-    new PartitionTail(consumers, partition, 0)
+    new PartitionTail(readers, partition, 0)
         .endingAt(offset + 1)
         .read(
             READ_UNCOMMITTED,
@@ -60,7 +60,7 @@ record LabelledPartition(
 
   /** The same as the partition was at a time. */
   Tail tailBetween(long sinceMs, long untilMs) {
-    long end = new PartitionTail(consumers, partition, sinceMs).firstOffsetFrom(untilMs);
+    long end = new PartitionTail(readers, partition, sinceMs).firstOffsetFrom(untilMs);
     return new Tail(sinceMs, end, Long.MAX_VALUE);
   }
 
@@ -77,7 +77,7 @@ record LabelledPartition(
     private Tail(long sinceMs, long end, long mostOffsets) {
       this.sinceMs = sinceMs;
       this.end = end;
-      var committed = new PartitionTail(consumers, partition, sinceMs).endingAt(end);
+      var committed = new PartitionTail(readers, partition, sinceMs).endingAt(end);
       committed.read(
           READ_COMMITTED,
           record -> {
@@ -106,7 +106,7 @@ record LabelledPartition(
     }
 
     private void readLater(BiConsumer<CommitLabel, ConsumerRecord<byte[], byte[]>> each) {
-      new PartitionTail(consumers, partition, sinceMs)
+      new PartitionTail(readers, partition, sinceMs)
           .endingAt(end)
           .read(
               READ_UNCOMMITTED,

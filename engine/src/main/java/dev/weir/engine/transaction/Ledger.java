@@ -3,7 +3,7 @@ package dev.weir.engine.transaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.kafka.JobIdHeader;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.ThreadProgress;
 import java.util.ArrayList;
 import java.util.Arrays;

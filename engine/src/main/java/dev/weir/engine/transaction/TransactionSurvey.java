@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -129,7 +129,7 @@ final class TransactionSurvey {
                   ? kafka
                   : kafka.at(KafkaInternalRules.address(leader));
           readable.put(
-              each, new LabelledPartition(PartitionTail.consumersOf(entry), each, writers));
+              each, new LabelledPartition(PartitionTail.readersOf(entry), each, writers));
         }
       } catch (UnknownTopicOrPartitionException absent) {
         // It holds no transaction.

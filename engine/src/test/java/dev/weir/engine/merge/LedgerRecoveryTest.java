@@ -3,6 +3,8 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
@@ -114,7 +116,7 @@ class LedgerRecoveryTest {
     }
     logStart = results.size();
     Job composing = JobFile.parse(JobFile.defaultText() + COMPOSED_QUERY);
-    var recovery = new LedgerRecovery(Results::new, VERSION, composing, 0);
+    var recovery = new LedgerRecovery(this::reader, VERSION, composing, 0);
 
     for (boolean inDoubt : List.of(true, false)) {
       assertThat(recovery.recover(ledgerOf(IntStream.empty()), inDoubt))
@@ -128,7 +130,11 @@ class LedgerRecoveryTest {
   }
 
   private PublicationLedger recover(PublicationLedger known, boolean inDoubt) {
-    return new LedgerRecovery(Results::new, VERSION, VERSION.job(), 0).recover(known, inDoubt);
+    return new LedgerRecovery(this::reader, VERSION, VERSION.job(), 0).recover(known, inDoubt);
+  }
+
+  private TopicReader reader(IsolationLevel level) {
+    return new TopicReader(new KafkaSettings("unused:9092", Map.of()), new Results(level), Duration.ofSeconds(5));
   }
 
   private void publishInOrder(int window) {

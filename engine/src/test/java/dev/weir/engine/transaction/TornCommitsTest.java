@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -104,7 +106,7 @@ class TornCommitsTest {
     }
 
     LabelledPartition labelled() {
-      return new LabelledPartition(Reader::new, partition, Set.of(0L));
+      return new LabelledPartition(level -> new TopicReader(new KafkaSettings("unused:9092", Map.of()), new Reader(level), Duration.ofSeconds(5)), partition, Set.of(0L));
     }
 
     private final class Reader extends MockConsumer<byte[], byte[]> {

@@ -16,7 +16,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public record RecordSink(
     Consumer<ConsumerRecord<byte[], byte[]>> onRecord,
-    Predicate<ConsumerRecord<byte[], byte[]>> isForeign,
+    Predicate<ConsumerRecord<byte[], byte[]>> isUnusable,
     ObjLongConsumer<TopicPartition> onPassedOver,
     Damage damage) {
 
@@ -31,23 +31,28 @@ public record RecordSink(
   }
 
   public static RecordSink of(Consumer<ConsumerRecord<byte[], byte[]>> onRecord) {
-    return new RecordSink(onRecord, record -> false, (partition, offset) -> {}, Damage.PASS_OVER);
+    return new RecordSink(onRecord, record -> record.value() == null, (partition, offset) -> {}, Damage.PASS_OVER);
   }
 
   public RecordSink unless(Predicate<ConsumerRecord<byte[], byte[]>> foreign) {
-    return new RecordSink(onRecord, foreign, onPassedOver, damage);
+    return new RecordSink(onRecord, isUnusable.or(foreign), onPassedOver, damage);
+  }
+
+  /** Takes every record that is not damaged, for a reader of headers and stamps. */
+  RecordSink withTombstones() {
+    return new RecordSink(onRecord, record -> false, onPassedOver, damage);
   }
 
   public RecordSink whenPassedOver(ObjLongConsumer<TopicPartition> listener) {
-    return new RecordSink(onRecord, isForeign, listener, damage);
+    return new RecordSink(onRecord, isUnusable, listener, damage);
   }
 
   public RecordSink onDamage(Damage rule) {
-    return new RecordSink(onRecord, isForeign, onPassedOver, rule);
+    return new RecordSink(onRecord, isUnusable, onPassedOver, rule);
   }
 
   void take(ConsumerRecord<byte[], byte[]> record) {
-    if (record.value() == null || isForeign.test(record)) {
+    if (isUnusable.test(record)) {
       onPassedOver.accept(new TopicPartition(record.topic(), record.partition()), record.offset());
     } else {
       onRecord.accept(record);

@@ -7,7 +7,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.block.ResultBlock;
 import dev.weir.kafka.BlockHeader;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.RecordKind;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
@@ -98,7 +98,7 @@ class BlocksIT {
   private static List<ConsumerRecord<byte[], byte[]>> records(Site site) {
     List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
     new PartitionTail(
-            PartitionTail.consumersOf(site.kafka()),
+            PartitionTail.readersOf(site.kafka()),
             new TopicPartition(site.topics().results(), 0),
             0)
         .read(IsolationLevel.READ_COMMITTED, record -> !all.add(record));

@@ -9,7 +9,7 @@ import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
-import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
@@ -85,7 +85,7 @@ class TornCommitIT {
 
   private static long offsetOfLastWindow(TestCluster cluster) {
     List<Long> offsets = new ArrayList<>();
-    new PartitionTail(PartitionTail.consumersOf(cluster.kafka()), RESULTS, 0)
+    new PartitionTail(PartitionTail.readersOf(cluster.kafka()), RESULTS, 0)
         .read(
             IsolationLevel.READ_COMMITTED,
             record -> windowIn(record.value()).isPresent() && offsets.add(record.offset()));
