@@ -186,15 +186,17 @@ public final class Router extends Handler.Abstract {
       }
       case "/readyz" -> {
         authenticator.requireKeys();
-        if ((api != null || !readyWithoutApi) && !api().source().current().getAsBoolean()) {
+        boolean isBehind =
+            (api != null || !readyWithoutApi) && !api().source().current().getAsBoolean();
+        List<String> reasons = obstacles.get();
+        if (!reasons.isEmpty()) {
+          throw new ApiError(503, "broken", String.join("; ", reasons));
+        }
+        if (isBehind) {
           throw ApiDataSource.behind();
         }
         if (api != null && !api.source().store().ready()) {
           throw ApiError.catchingUp("This gateway is still reading the day's totals.");
-        }
-        List<String> reasons = obstacles.get();
-        if (!reasons.isEmpty()) {
-          throw new ApiError(503, "broken", String.join("; ", reasons));
         }
         yield Reply.json(Map.of("status", "ready"));
       }

@@ -6,6 +6,7 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +48,9 @@ final class LiveResultFollower implements AutoCloseable {
   private final ResultReaderFactory readers;
   private final RollupTopics rollups;
   private final int firstShards;
-  private final RetryingThread following = new RetryingThread("weir-results", this::follow);
+  private final RepeatedFailure failures = new RepeatedFailure("The gateway cannot read results");
+  private final RetryingThread following =
+      new RetryingThread("weir-results", failures, this::follow);
 
   private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
 
@@ -159,8 +162,9 @@ final class LiveResultFollower implements AutoCloseable {
     resultReader.expireReceipts(results);
     store.resultsSettled(resultReader.settledBefore(positions));
     long completeAsOfMs = results.completeAsOfMs();
-    if (firstAtEndMs == 0 && completeAsOfMs > 0) {
-      firstAtEndMs = TopicTailer.nowMs();
+    if (completeAsOfMs > 0) {
+      failures.succeeded();
+      firstAtEndMs = firstAtEndMs == 0 ? TopicTailer.nowMs() : firstAtEndMs;
     }
     long awaitingSinceMs = resultReader.awaitingSinceMs();
     if (!hasCaughtUp) {

@@ -1,15 +1,13 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.RepeatedFailure;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A thread that tries its work again whenever Kafka fails it, until it is done or closed. */
 final class RetryingThread implements AutoCloseable {
 
-  private static final Logger LOG = LoggerFactory.getLogger(RetryingThread.class);
   private static final long RETRY_MS = 1000;
 
   interface Work {
@@ -17,9 +15,16 @@ final class RetryingThread implements AutoCloseable {
   }
 
   private final Thread thread;
+  private final RepeatedFailure failures;
   private volatile boolean outOfRange;
 
+  /** For work that does not decide whether the gateway is ready. */
   RetryingThread(String name, Work work) {
+    this(name, RepeatedFailure.tolerated("Kafka keeps failing the gateway's " + name), work);
+  }
+
+  RetryingThread(String name, RepeatedFailure failures, Work work) {
+    this.failures = failures;
     thread = new Thread(() -> persist(work), name);
     thread.setDaemon(true);
   }
@@ -29,7 +34,6 @@ final class RetryingThread implements AutoCloseable {
   }
 
   private void persist(Work work) {
-    String lastTrouble = "";
     try {
       while (true) {
         try {
@@ -39,19 +43,14 @@ final class RetryingThread implements AutoCloseable {
           return;
         } catch (KafkaException e) {
           outOfRange |= e instanceof OffsetOutOfRangeException;
-          String trouble = String.valueOf(e.getMessage());
-          if (!trouble.equals(lastTrouble)) {
-            LOG.warn(
-                "Kafka failed the gateway's {}, which will keep trying: {}",
-                thread.getName(),
-                trouble);
-          }
-          lastTrouble = trouble;
+          failures.failed(e);
           Thread.sleep(RETRY_MS);
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      failures.succeeded();
     }
   }
 

@@ -74,7 +74,7 @@ class StockKafka3IT {
   }
 
   /** Those that docs/operating.md lists, less the one that it calls optional. */
-  private static List<AclBinding> leastRights() {
+  static List<AclBinding> leastRights() {
     return Stream.of(
             allow(ResourceType.TOPIC, "orders", READ),
             allow(ResourceType.TOPIC, "weir.", CREATE, READ, WRITE, DESCRIBE_CONFIGS),
