@@ -51,6 +51,9 @@ class NodeRecountQueueTest {
     NodeRecountQueue.Task sampled = work.take(Set.of(0), 0).orElseThrow();
     assertThat(work.isOutranked(sampled)).isFalse();
 
+    work.heard(List.of(REQUESTS.get(0).as(RecountUrgency.THIN), REQUESTS.get(1)), 0);
+    assertThat(work.isOutranked(sampled)).isTrue();
+
     work.heard(List.of(REQUESTS.get(0).as(RecountUrgency.OPEN), REQUESTS.get(1)), 0);
 
     assertThat(work.isOutranked(sampled)).isTrue();

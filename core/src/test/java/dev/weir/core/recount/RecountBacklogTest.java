@@ -1,6 +1,9 @@
 package dev.weir.core.recount;
 
 import static dev.weir.core.Toy.window;
+import static dev.weir.core.recount.RecountUrgency.OPEN;
+import static dev.weir.core.recount.RecountUrgency.ORDINARY;
+import static dev.weir.core.recount.RecountUrgency.THIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
@@ -8,6 +11,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.recount.RecountBacklog.Need;
 import java.util.Arrays;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RecountBacklogTest {
@@ -26,6 +30,29 @@ class RecountBacklogTest {
 
     assertThat(backlog.next(9)).containsExactly(window(3), window(4), window(2), window(0));
     assertThat(backlog.oldestWaitingMs()).hasValue(window(0));
+  }
+
+  @Test
+  void afterOpenWindowsTheThinnestGoFirstAndTheOldestAmongThoseThatAreAboutAsThin() {
+    int[] readOf1000 = {1000, 600, 400, 120, 50, 90, 20};
+    for (int window = 0; window < readOf1000.length; window++) {
+      backlog.sawSkipped(window(window), 1000, 1000 - readOf1000[window]);
+      saw(window, window == 6 ? Need.OPEN : Need.DEGRADED, Need.SAMPLED);
+    }
+    saw(7, Need.OPEN, Need.OPEN);
+    backlog.sawSkipped(window(8), 1000, 999); // Its results have not all come.
+    var order = IntStream.of(6, 7, 4, 3, 5, 2, 0, 1).mapToObj(Toy::window).toList();
+
+    assertThat(backlog.next(9)).isEqualTo(order);
+    assertThat(order.stream().map(backlog::urgency))
+        .containsExactly(OPEN, OPEN, THIN, THIN, THIN, THIN, ORDINARY, ORDINARY);
+
+    byte[] thin = backlog.thinWindows().toBytes();
+    backlog.settle(window(4), 40);
+    restart();
+    backlog.restore(ThinWindows.parse(thin).orElseThrow());
+    assertThat(backlog.next(4)).containsExactly(window(6), window(7), window(3), window(5));
+    assertThat(backlog.urgency(window(4))).isEqualTo(ORDINARY);
   }
 
   @Test
