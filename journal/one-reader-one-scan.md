@@ -31,8 +31,20 @@ It still fetches each block's batch. A header that claims more rows than the log
 ## Consumers that remain
 
 Cuts, `tail`, `status`, samples for `init` and `check`, the ledgers for `status`, and the export's second reading all go through `TopicReader`, which can now be driven a step at a time. Cuts do not share the follower's
-thread, since they are on the way to each close and their mending may block. Three kinds keep a consumer: group membership and the export, which need a consumer group; ledgers and their feeds (`LedgerConsumer`) and
-`PartitionTail`, which are mechanisms of their own; and `weir verify`, which must share no mistake.
+thread, since they are on the way to each close and their mending may block. Group membership and the export keep a consumer, since they need a consumer group, and so does `weir verify`, which must share no mistake.
+
+Three more classes looked like second followers. Each was read beside `TopicFollower` and `TopicReader`:
+
+| Class | What was the same | What is its own |
+|---|---|---|
+| `PartitionTail` | Reading a range with a patience, finding offsets, and three rules for damaged batches. It now gets all that from `TopicReader` | Choosing stretches backwards. It also wants tombstones, for their headers and stamps |
+| The gateway's `TopicTailer` | Its thread had its own way of retrying and warning. It now reports to `RepeatedFailure`, like the follower | It needs what Kafka's consumer hides: a transaction's batches before they commit, the markers' stamps, and proof from a second replica that a quiet leader is still the leader |
+| `LedgerConsumer` | Passing over damage, which was shared already | It runs on its writer's thread, because a writer must know its exact position before each step. It also drops its connections when it suspects a deposed leader, which a shared consumer cannot do for one user |
+
+The other way to have one follower is to build `TopicFollower` on the tailer's raw fetches. That was not tried. It would replace Kafka's handling of aborted transactions and of several topics with our own, on every control topic, and delete
+only the polling. The tailer and `SoundCopies` also both ask other replicas for a damaged batch. They stay apart: the tailer must not block, and gives up after 5 s since live results wait, while `SoundCopies` blocks and never guesses.
+
+Sharing the reports mended a fault. A gateway that was denied the results topic failed `/readyz` only with "behind", as in any outage. It now names the topic and the refusal, and is ready again once it has the right (`UnreadableResultsIT`).
 
 ## Past input
 
