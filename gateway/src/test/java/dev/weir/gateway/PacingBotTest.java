@@ -135,13 +135,18 @@ class PacingBotTest {
     assertThat(says.readLine()).startsWith("BID 100%");
 
     served.add(log.window(1, 0).row("c1", "west", bound(400, 50, 900), 1, 0, "accuracy").commit());
-    assertThat(says.readLine()).as("as it is twice too wide").startsWith("BID 50%");
+    assertThat(firstLineWith("450 to 1300")).as("as it is twice too wide").startsWith("BID 50%");
 
     served.add(log.window(2, 0).row("c1", "west", bound(400, 50, 5000), 1, 0, "accuracy").commit());
-    assertThat(says.readLine()).as("as a surge is fivefold at most").startsWith("BID 20%");
+    assertThat(firstLineWith("500 to 6300")).as("as a surge is fivefold at most").startsWith("BID 20%");
 
     served.add(log.window(3, 0).row("c1", "west", 80).commit());
-    assertThat(says.readLine()).startsWith("BID 100%");
+    assertThat(firstLineWith("580 to 6380")).startsWith("BID 100%");
+  }
+
+  /** The bot may decide twice on one total, if it has asked before the stream announces it. */
+  private String firstLineWith(String total) {
+    return says.lines().filter(line -> line.contains(total)).findFirst().orElseThrow();
   }
 
   @Test
