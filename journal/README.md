@@ -92,6 +92,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Recounts](recounts.md)
 - [One reader of results, and one scan of past input](one-reader-one-scan.md)
 - [Where the pacing trial's width came from](pacing-trial-width.md)
+- [Thin windows first, and why small nodes never recounted](thin-windows-first.md)
 - [How does a bill know that its input is whole?](whole-input.md)
 - [When too many bounds have missed](self-audit.md)
 
