@@ -25,7 +25,12 @@ class ReaderCpuBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.2, 8, 1, 0.2", "Infinity, 0.3, 1, 0.3", "Infinity, 1.5, 2, 0.75", "Infinity, 4, 4, 1"})
+  @CsvSource({
+    "0.2, 8, 1, 0.2",
+    "Infinity, 0.3, 1, 0.3",
+    "Infinity, 1.5, 2, 0.75",
+    "Infinity, 4, 4, 1"
+  })
   void aReaderThatIsHeldBackIsBusyByTheClockOnLessThanACore(
       double asked, double granted, int threads, double cores) {
     assertThat(new ReaderCpuBudget(asked, () -> granted).coresOfBusyReader(threads))

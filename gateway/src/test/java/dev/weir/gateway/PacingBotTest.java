@@ -138,7 +138,9 @@ class PacingBotTest {
     assertThat(firstLineWith("450 to 1300")).as("as it is twice too wide").startsWith("BID 50%");
 
     served.add(log.window(2, 0).row("c1", "west", bound(400, 50, 5000), 1, 0, "accuracy").commit());
-    assertThat(firstLineWith("500 to 6300")).as("as a surge is fivefold at most").startsWith("BID 20%");
+    assertThat(firstLineWith("500 to 6300"))
+        .as("as a surge is fivefold at most")
+        .startsWith("BID 20%");
 
     served.add(log.window(3, 0).row("c1", "west", 80).commit());
     assertThat(firstLineWith("580 to 6380")).startsWith("BID 100%");

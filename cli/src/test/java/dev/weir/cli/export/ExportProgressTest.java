@@ -3,11 +3,11 @@ package dev.weir.cli.export;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.NullNode;
+import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
-import dev.weir.cli.export.ResultFlattener.Row;
-import dev.weir.kafka.follow.PartitionTail;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -102,7 +102,14 @@ class ExportProgressTest {
     progress.followRows(
         p -> {
           var output = new TopicPartition("rows", p);
-          return new PartitionTail(level -> new TopicReader(new KafkaSettings("unused:9092", Map.of()), consumerOf(output), Duration.ofSeconds(5)), output, 0);
+          return new PartitionTail(
+              level ->
+                  new TopicReader(
+                      new KafkaSettings("unused:9092", Map.of()),
+                      consumerOf(output),
+                      Duration.ofSeconds(5)),
+              output,
+              0);
         });
     return progress;
   }

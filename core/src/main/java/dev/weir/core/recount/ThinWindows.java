@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * The windows of which under half was read, thinnest first. They hold most of a total's width.
  *
  * <p>With a share p of N events read, a window's variance grows with N(1 - p)/p, and its recount
- * costs N. So the lowest p narrows totals most for each second of CPU. Shares within a factor of two
- * count as equal, and then the oldest goes first, since its input will expire first.
+ * costs N. So the lowest p narrows totals most for each second of CPU. Shares within a factor of
+ * two count as equal, and then the oldest goes first, since its input will expire first.
  *
  * <p>It only sets an order, so losing it does no harm. One thread owns an instance.
  */

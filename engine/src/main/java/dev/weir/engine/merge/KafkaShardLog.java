@@ -26,10 +26,10 @@ import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
+import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.PartitionCountProbe;
 import java.nio.file.Path;
@@ -254,10 +254,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         leader == null ? context.kafka() : context.kafka().at(KafkaInternalRules.address(leader));
     recovered =
         new LedgerRecovery(
-                PartitionTail.readersOf(kafka),
-                context.manifest(),
-                context.compiled().job(),
-                shard)
+                PartitionTail.readersOf(kafka), context.manifest(), context.compiled().job(), shard)
             .recover(consumer.ledger().last().orElse(recovered).union(recovered), inDoubt);
     long endMs = context.endMs();
     return endMs == JobHistory.OPEN_END ? recovered : recovered.sealedAt(endMs);

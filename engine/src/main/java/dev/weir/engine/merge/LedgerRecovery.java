@@ -8,9 +8,9 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.engine.transaction.Ledger.CopyFinder;
 import dev.weir.kafka.JobVersionHeader;
+import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -44,10 +44,7 @@ final class LedgerRecovery {
   private final int shard;
 
   LedgerRecovery(
-      Function<IsolationLevel, TopicReader> readers,
-      JobManifest version,
-      Job job,
-      int shard) {
+      Function<IsolationLevel, TopicReader> readers, JobManifest version, Job job, int shard) {
     this.readers = readers;
     this.version = version;
     this.job = job;

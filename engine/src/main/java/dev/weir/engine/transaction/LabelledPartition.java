@@ -25,9 +25,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param writers the {@linkplain CommitLabel#writerOf hashes} of all that writer's ids
  */
 record LabelledPartition(
-    Function<IsolationLevel, TopicReader> readers,
-    TopicPartition partition,
-    Set<Long> writers) {
+    Function<IsolationLevel, TopicReader> readers, TopicPartition partition, Set<Long> writers) {
   enum Outcome {
     COMMITTED,
     ABORTED,

@@ -3,8 +3,8 @@ package dev.weir.engine.transaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.kafka.JobIdHeader;
-import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.ThreadProgress;
+import dev.weir.kafka.follow.PartitionTail;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -128,8 +128,7 @@ final class TransactionSurvey {
               leader == null || leader.isEmpty()
                   ? kafka
                   : kafka.at(KafkaInternalRules.address(leader));
-          readable.put(
-              each, new LabelledPartition(PartitionTail.readersOf(entry), each, writers));
+          readable.put(each, new LabelledPartition(PartitionTail.readersOf(entry), each, writers));
         }
       } catch (UnknownTopicOrPartitionException absent) {
         // It holds no transaction.

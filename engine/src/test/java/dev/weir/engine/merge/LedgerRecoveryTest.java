@@ -3,12 +3,12 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobIdHeader;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,7 +134,8 @@ class LedgerRecoveryTest {
   }
 
   private TopicReader reader(IsolationLevel level) {
-    return new TopicReader(new KafkaSettings("unused:9092", Map.of()), new Results(level), Duration.ofSeconds(5));
+    return new TopicReader(
+        new KafkaSettings("unused:9092", Map.of()), new Results(level), Duration.ofSeconds(5));
   }
 
   private void publishInOrder(int window) {

@@ -106,7 +106,14 @@ class TornCommitsTest {
     }
 
     LabelledPartition labelled() {
-      return new LabelledPartition(level -> new TopicReader(new KafkaSettings("unused:9092", Map.of()), new Reader(level), Duration.ofSeconds(5)), partition, Set.of(0L));
+      return new LabelledPartition(
+          level ->
+              new TopicReader(
+                  new KafkaSettings("unused:9092", Map.of()),
+                  new Reader(level),
+                  Duration.ofSeconds(5)),
+          partition,
+          Set.of(0L));
     }
 
     private final class Reader extends MockConsumer<byte[], byte[]> {

@@ -38,9 +38,7 @@ public final class PartitionTail {
 
   /** It need not read what was written before {@code sinceMs}. */
   public PartitionTail(
-      Function<IsolationLevel, TopicReader> readers,
-      TopicPartition partition,
-      long sinceMs) {
+      Function<IsolationLevel, TopicReader> readers, TopicPartition partition, long sinceMs) {
     this.readers = readers;
     this.partition = partition;
     this.sinceMs = sinceMs;

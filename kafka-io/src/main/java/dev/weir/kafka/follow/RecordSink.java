@@ -31,7 +31,8 @@ public record RecordSink(
   }
 
   public static RecordSink of(Consumer<ConsumerRecord<byte[], byte[]>> onRecord) {
-    return new RecordSink(onRecord, record -> record.value() == null, (partition, offset) -> {}, Damage.PASS_OVER);
+    return new RecordSink(
+        onRecord, record -> record.value() == null, (partition, offset) -> {}, Damage.PASS_OVER);
   }
 
   public RecordSink unless(Predicate<ConsumerRecord<byte[], byte[]>> foreign) {
