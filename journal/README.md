@@ -90,6 +90,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 ## Recounts
 
 - [Recounts](recounts.md)
+- [Ad hoc queries over the past](ad-hoc-queries.md)
 - [One reader of results, and one scan of past input](one-reader-one-scan.md)
 - [Where the pacing trial's width came from](pacing-trial-width.md)
 - [Thin windows first, and why small nodes never recounted](thin-windows-first.md)

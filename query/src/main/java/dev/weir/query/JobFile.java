@@ -2,6 +2,7 @@ package dev.weir.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Encoding;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -85,6 +87,20 @@ public final class JobFile {
 
   /** The same by some build's rules. */
   public static Job parse(String yaml, JobFileRules rules) {
+    return parse(yaml, rules, Optional.empty());
+  }
+
+  /** The job with one query over a past range in place of its own. That needs no window. */
+  public static Job parseWith(String yaml, String sql) {
+    try {
+      return parse(yaml, JobFileRules.CURRENT, Optional.of(sql));
+    } catch (SetupException e) {
+      throw new SetupException(
+          e.getMessage().replace("In the job file, at queries.query.sql: ", "In the SQL: "), e);
+    }
+  }
+
+  private static Job parse(String yaml, JobFileRules rules, Optional<String> adHocSql) {
     JobFileYamlNode file = JobFileYamlNode.parse(requireSmall(yaml));
     if (rules != JobFileRules.UP_TO_FORMAT_2) {
       YamlPitfalls.check(yaml);
@@ -114,6 +130,7 @@ public final class JobFile {
         "tolerance",
         "results",
         "results_codec");
+    adHocSql.ifPresent(sql -> file.set("queries", Map.of("query", Map.of("sql", sql))));
     List<JobSource> declared = SourceSettingsParser.read(file, rules);
     JobSource first = declared.get(0);
     var tables = LookupTableSettingsParser.read(file, rules);
@@ -126,6 +143,9 @@ public final class JobFile {
           several.isPresent()
               ? new SqlTableSchema(several.get(), tables, rules)
               : new SqlTableSchema(first.name(), first.fields(), tables, rules);
+      if (adHocSql.isPresent()) {
+        schema.allowNoWindow();
+      }
       asked = QuerySettingsParser.read(file, schema);
       several = several.isPresent() ? several.get().promoting(schema.fields()) : several;
     } while (several.isPresent());
@@ -166,6 +186,18 @@ public final class JobFile {
             schema.sources());
     checkSums(job, file);
     return job.onShards(job.shards());
+  }
+
+  /** A command's option that is a duration, written as in a job file. */
+  public static long durationMs(String option, String text) {
+    try {
+      return new JobFileYamlNode("", "", TextNode.valueOf(text)).durationMs(1, 86_400_000);
+    } catch (SetupException e) {
+      throw new SetupException(
+          "%s %s is not a duration of up to a day. Write it like 500ms, 10s or 2m."
+              .formatted(option, text),
+          e);
+    }
   }
 
   private static String requireSmall(String yaml) {

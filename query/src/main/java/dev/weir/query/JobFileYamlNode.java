@@ -126,6 +126,11 @@ record JobFileYamlNode(String path, String name, JsonNode node) {
     ((ObjectNode) node).put(name, text).remove(old);
   }
 
+  /** Gives one of this mapping's settings a value. */
+  void set(String setting, Object value) {
+    ((ObjectNode) node).set(setting, YAML.valueToTree(value));
+  }
+
   String yaml() throws JsonProcessingException {
     return YAML.writeValueAsString(node);
   }

@@ -81,6 +81,11 @@ final class BilledColumns {
         .filter(query -> measures.size() == aggregates.size() && version.hasSameGroups(newest));
   }
 
+  /** Those of such a query's measures, in order. */
+  List<Aggregate> aggregates() {
+    return aggregates;
+  }
+
   /** Adds up two rows of such a query. */
   List<BigDecimal> plus(List<BigDecimal> some, List<BigDecimal> more) {
     return IntStream.range(0, aggregates.size())

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The windows of one {@link WindowSeries} that are in a bill, and which events count in each. */
 final class BilledWindows {
@@ -173,13 +174,17 @@ final class BilledWindows {
 
   /** One by one, for windows that do not add up. */
   List<Window> each() {
-    return LongStream.rangeClosed(0, indexOf(lastEndMs))
-        .mapToObj(
-            index -> {
-              long endMs = firstEndMs + index * windows.slideMs();
-              LongPredicate classes = run -> run >>> Integer.SIZE <= index && index <= (int) run;
-              return new Window(windows.startOf(endMs), endMs, classes);
-            })
-        .toList();
+    return LongStream.rangeClosed(0, indexOf(lastEndMs)).mapToObj(this::at).toList();
+  }
+
+  Window at(long index) {
+    long endMs = firstEndMs + index * windows.slideMs();
+    LongPredicate classes = run -> run >>> Integer.SIZE <= index && index <= (int) run;
+    return new Window(windows.startOf(endMs), endMs, classes);
+  }
+
+  /** The windows in which the events of a class count. */
+  Stream<Window> holding(long run) {
+    return LongStream.rangeClosed(run >>> Integer.SIZE, run & 0xFFFF_FFFFL).mapToObj(this::at);
   }
 }

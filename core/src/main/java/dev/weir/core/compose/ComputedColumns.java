@@ -90,7 +90,7 @@ public final class ComputedColumns {
         .toList();
   }
 
-  private static ExactOrIntervalNumber value(Measure measure, Function<Aggregate, Bound> totals) {
+  static ExactOrIntervalNumber value(Measure measure, Function<Aggregate, Bound> totals) {
     var numbers =
         totals.andThen(bound -> ExactOrIntervalNumber.of(bound, Double.isNaN(bound.estimate())));
     ExactOrIntervalNumber top = numbers.apply(measure.numerator()).times(measure.factor());

@@ -18,6 +18,12 @@ public record WindowSpec(Kind kind, long sizeMs, long slideMs, long offsetMs) {
    */
   public static final int MOST_SLICES_IN_A_HOP = 1440;
 
+  /**
+   * Stands for the one window of a query over a past range that names none. It is longer than any
+   * that SQL can state.
+   */
+  public static final WindowSpec WHOLE_RANGE = tumble(1001 * 86_400_000L);
+
   /** The window functions. */
   public enum Kind {
     TUMBLE,

@@ -49,7 +49,7 @@ public record SqlQuery(
       FlinkSyntaxRewriter.refusePrefixedStrings(sql);
     }
     TopNTranslator.checkOverCalls(select);
-    WindowCall window = windowOf(select);
+    WindowCall window = windowOf(select, schema);
     FieldResolver scope = select.scope;
     Condition where =
         new ConditionTranslator(scope)
@@ -114,7 +114,7 @@ public record SqlQuery(
     return columns;
   }
 
-  private static WindowCall windowOf(FlatSelect select) {
+  private static WindowCall windowOf(FlatSelect select, SqlTableSchema schema) {
     List<WindowCall> windows = new ArrayList<>(select.tableWindows);
     for (Expression term : select.groupBy) {
       if (WindowCall.isWindow(term)) {
@@ -122,6 +122,9 @@ public record SqlQuery(
       } else if (term.toString().matches("(?is)(ROLLUP|CUBE) ?\\(.*")) {
         throw GroupByFields.oneGroupingOnly();
       }
+    }
+    if (windows.isEmpty() && !schema.needsWindow()) {
+      return WindowCall.WHOLE_RANGE;
     }
     if (windows.size() != 1) {
       throw new SqlException(

@@ -34,6 +34,7 @@ public final class SqlTableSchema {
   private final List<LookupTable> tables;
   private final JobFileRules rules;
   private String query = "";
+  private boolean needsWindow = true;
 
   /** Null if the job has one source. */
   private SourceTables several;
@@ -54,6 +55,15 @@ public final class SqlTableSchema {
   public SqlTableSchema(SourceTables sources, List<LookupTable> tables, JobFileRules rules) {
     this(sources.names().get(0), sources.members(), tables, rules);
     several = sources;
+  }
+
+  /** Lets a query name no window, since it is over a past range. */
+  public void allowNoWindow() {
+    needsWindow = false;
+  }
+
+  boolean needsWindow() {
+    return needsWindow;
   }
 
   public Sources sources() {

@@ -27,6 +27,9 @@ record WindowCall(WindowSpec windows, Expression time) {
 
   static final String EXAMPLE = "TUMBLE(INTERVAL '10' SECOND)";
 
+  static final WindowCall WHOLE_RANGE =
+      new WindowCall(WindowSpec.WHOLE_RANGE, new Column(SqlTableSchema.LOG_TIME));
+
   /** Each function's parameters after the time, by Flink's names. The last may be left out. */
   private static final Map<String, List<String>> INTERVALS =
       Map.of(
@@ -88,9 +91,10 @@ record WindowCall(WindowSpec windows, Expression time) {
 
   /** Whether some terms tell each window from all others. Cumulative windows share their start. */
   boolean isIdentifiedBy(List<Expression> terms) {
-    return terms.stream()
-        .flatMap(term -> edge(term).stream())
-        .anyMatch(edge -> !edge.equals("START") || windows.kind() != WindowSpec.Kind.CUMULATE);
+    return windows.equals(WindowSpec.WHOLE_RANGE)
+        || terms.stream()
+            .flatMap(term -> edge(term).stream())
+            .anyMatch(edge -> !edge.equals("START") || windows.kind() != WindowSpec.Kind.CUMULATE);
   }
 
   /** A table function's arguments in order, whether they were given so or by name. */

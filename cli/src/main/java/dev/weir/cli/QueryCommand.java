@@ -1,0 +1,228 @@
+package dev.weir.cli;
+
+import dev.weir.cli.adhoc.AnswerCsv;
+import dev.weir.cli.adhoc.NarrowingView;
+import dev.weir.cli.author.TableTrial;
+import dev.weir.core.adhoc.AdHocAnswer;
+import dev.weir.core.adhoc.RoundPlan;
+import dev.weir.core.compose.AdHocQuery;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.adhoc.AdHocInput;
+import dev.weir.engine.adhoc.RoundReaders;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.query.JobFile;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "query",
+    description =
+        "Answer SQL over a past range of a topic, as CSV: exactly if there is time, and otherwise"
+            + " from a sample, with bounds. It needs no node.",
+    sortOptions = false)
+final class QueryCommand implements Callable<Integer> {
+
+  /** Several batches, so that little of what is fetched lies outside a block. */
+  private static final int SAMPLED_BLOCK_OFFSETS = 2048;
+
+  /** If nobody will see an estimate, blocks need only be short enough to share among threads. */
+  private static final int LONG_BLOCK_OFFSETS = 32_768;
+
+  private static final Duration STEP = Duration.ofMillis(20);
+  private static final long DRAWING_MS = 250;
+
+  @Mixin private KafkaOptions kafkaOptions;
+
+  @Option(
+      names = "--job",
+      paramLabel = "FILE",
+      description = "Gives the topics, fields and tables. Default: the pacing example.")
+  private Path jobFile;
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "TIME",
+      description = "The range's start.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "TIME",
+      description = "The range's end, which is not in it.")
+  private String to;
+
+  @Option(
+      names = "--within",
+      paramLabel = "DURATION",
+      description =
+          "Stop reading this long after the start, such as 10s. Default: read everything.")
+  private String within;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Chooses the sample. Default: 1.")
+  private long seed = 1;
+
+  @Option(
+      names = "--rounds",
+      paramLabel = "N",
+      description = "Stop after this many rounds of the sample, to repeat an earlier answer.")
+  private long mostRounds = Long.MAX_VALUE;
+
+  // Gives an answer where the start of the range has expired. Off because that answer looks like
+  // one for the whole range. Turn it on to ask about all that a topic still holds. See
+  // journal/ad-hoc-queries.md.
+  @Option(
+      names = "--retained-only",
+      description = "Answer from what the log still holds, even if some of the range was deleted.")
+  private boolean acceptsDeletion;
+
+  @Parameters(paramLabel = "SQL", description = "With no window function, the range is the window.")
+  private String sql;
+
+  @Override
+  public Integer call() {
+    try {
+      return answer();
+    } catch (KafkaException e) {
+      throw e.getCause() instanceof OutOfMemoryError
+          ? tooManyGroups()
+          : new SetupException("Cannot read the log: " + e.getMessage(), e);
+    } catch (OutOfMemoryError e) {
+      throw tooManyGroups();
+    }
+  }
+
+  private static SetupException tooManyGroups() {
+    return new SetupException(
+        "The groups do not fit the heap. Ask for fewer, or give it a larger one, such as"
+            + " WEIR_JAVA_OPTS=-Xmx4g.");
+  }
+
+  private int answer() {
+    long fromMs = TimeArguments.parseMs("--from", from);
+    long toMs = TimeArguments.parseMs("--to", to);
+    long limitMs = within == null ? Long.MAX_VALUE : JobFile.durationMs("--within", within);
+    if (toMs <= fromMs || mostRounds < 1) {
+      throw new SetupException(
+          mostRounds < 1 ? "--rounds must be 1 or more." : "--to must be later than --from.");
+    }
+    Job job =
+        JobFile.parseWith(jobFile == null ? JobFile.defaultText() : JobFile.read(jobFile), sql);
+    KafkaSettings kafka = kafkaOptions.connect();
+    try (Admin admin = kafka.admin();
+        TableTrial tables = new TableTrial(kafka, job)) {
+      AdHocInput input = new AdHocInput(kafka, admin, job);
+      AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs);
+      AdHocInput.Located located = input.locate(query.openMs(), query.closeMs());
+      judge(query, input, located);
+      if (!tables.report().isEmpty()) {
+        note("Tables that follow a topic have the rows that they have now, for all of the range.");
+      }
+      AdHocAnswer answer = read(kafka, input, query, located, limitMs);
+      boolean isPrinted = AnswerCsv.print(query, answer, System.out);
+      explain(answer);
+      return isPrinted ? 0 : 1;
+    }
+  }
+
+  /** Says what the range means here, and refuses one that may have lost its start. */
+  private void judge(AdHocQuery query, AdHocInput input, AdHocInput.Located located) {
+    if (located.retainedFromMs().isPresent() && !acceptsDeletion) {
+      throw new SetupException(
+          ("The log may have deleted events of this range: it is known to be whole only from %s."
+                  + " Give a later --from, or --retained-only to leave those out.")
+              .formatted(Instant.ofEpochMilli(located.retainedFromMs().getAsLong())));
+    }
+    for (String topic : input.stampedByProducers()) {
+      note(
+          "Producers stamp topic "
+              + topic
+              + ", so the range holds the records whose own timestamps are in it, whenever they"
+              + " arrived.");
+    }
+    if (query.closeMs() > System.currentTimeMillis()) {
+      note("The range has not closed yet. The answer is of the events that the log has now.");
+    }
+    if (located.isHeldBack()) {
+      note("Some events lie behind an open transaction, and are left out.");
+    }
+  }
+
+  /** Only the clock ends it early. Stopping once a bound looked narrow would make it wrong. */
+  private AdHocAnswer read(
+      KafkaSettings kafka,
+      AdHocInput input,
+      AdHocQuery query,
+      AdHocInput.Located located,
+      long limitMs) {
+    boolean isWatched = Boolean.getBoolean("weir.terminal");
+    boolean estimates = isWatched || within != null || mostRounds < Long.MAX_VALUE;
+    var plan =
+        new RoundPlan(
+            located.stretches(), estimates ? SAMPLED_BLOCK_OFFSETS : LONG_BLOCK_OFFSETS, seed);
+    var readers = new RoundReaders(kafka, input, query, plan, mostRounds, estimates);
+    var view = new NarrowingView(query, System.err);
+    try (readers;
+        view) {
+      long drawAtMs = 0;
+      while (!readers.isDone() && (readers.rounds() == 0 || uptimeMs() < limitMs)) {
+        readers.step(STEP);
+        long nowMs = uptimeMs();
+        if (isWatched && readers.rounds() > 0 && nowMs >= drawAtMs) {
+          view.draw(readers.answer());
+          drawAtMs = nowMs + Math.max(DRAWING_MS, 10 * (uptimeMs() - nowMs));
+        }
+      }
+    }
+    return readers.answer();
+  }
+
+  private static long uptimeMs() {
+    return ManagementFactory.getRuntimeMXBean().getUptime();
+  }
+
+  private void explain(AdHocAnswer answer) {
+    if (answer.isExact()) {
+      note(String.format(Locale.ROOT, "Exact, from all %,d events.", answer.events()));
+    } else {
+      note(
+          String.format(
+              Locale.ROOT,
+              "Estimated from %.2f%% of the range (%,d events), with bounds at 95%%. An empty bound"
+                  + " is open, and a group that was not seen has no row. To repeat it, give --seed"
+                  + " %d --rounds %d.",
+              100 * answer.shareRead(),
+              answer.events(),
+              seed,
+              answer.rounds()));
+    }
+    if (answer.invalid() > 0) {
+      note(
+          answer.invalid()
+              + " of those are invalid, and add nothing to sums. 'weir check --bootstrap' may say"
+              + " why.");
+    }
+    if (answer.late() > 0) {
+      note(
+          answer.late()
+              + " of those are left out, since their own time is absent or beyond the job's"
+              + " lateness or earliness.");
+    }
+  }
+
+  private static void note(String text) {
+    System.err.println("weir: " + text);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.weir.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.node.JobRemoval;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.Collection;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "remove",
+    description = "Delete a stopped job's own topics and groups, results included. It asks first.",
+    sortOptions = false)
+final class RemoveCommand implements Callable<Integer> {
+
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private RunningJobOptions jobOptions;
+
+  @Option(names = "--yes", description = "Do not ask.")
+  private boolean isConfirmed;
+
+  @Override
+  public Integer call() throws IOException {
+    KafkaSettings kafka = kafkaOptions.connect();
+    TopicNames names = jobOptions.topics();
+    try (Admin admin = kafka.admin()) {
+      JobRemoval listed = find(kafka, admin, names);
+      listed.requireNoNodes();
+      list("These topics will be deleted, with every result and recount", listed.topics());
+      list("So will these consumer groups", listed.groups());
+      list("These will be kept, since they are not this job's alone", listed.spared());
+      if (!isConfirmed && !confirms(names.namespace())) {
+        throw new SetupException("Nothing is deleted. Type the namespace, or give --yes.");
+      }
+      JobRemoval removal = isConfirmed ? listed : find(kafka, admin, names);
+      if (!listed.topics().containsAll(removal.topics())) {
+        throw new SetupException(
+            "The job has just gained topics, so nothing is deleted. Try again.");
+      }
+      removal.run();
+      System.out.printf("Removed the job '%s'. Its input is untouched.%n", names.namespace());
+      return 0;
+    } catch (KafkaException e) {
+      throw new SetupException(
+          "Cannot remove the job: %s Once that is put right, run this again."
+              .formatted(e.getMessage()),
+          e);
+    }
+  }
+
+  private static JobRemoval find(KafkaSettings kafka, Admin admin, TopicNames names) {
+    return new JobRemoval(kafka, admin, names, RunningJobOptions.history(kafka, names));
+  }
+
+  private static void list(String heading, Collection<String> names) {
+    if (!names.isEmpty()) {
+      System.out.println(heading + ":");
+      names.forEach(name -> System.out.println("  " + name));
+    }
+  }
+
+  private static boolean confirms(String namespace) throws IOException {
+    System.out.printf("This cannot be undone. To go on, type the namespace, %s:%n", namespace);
+    String typed = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
+    return typed != null && typed.strip().equals(namespace);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.weir.core.adhoc;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import java.util.List;
+import org.apache.commons.math3.distribution.NormalDistribution;
+import org.apache.commons.math3.distribution.TDistribution;
+
+/**
+ * Bounds one aggregate of every group, from a simple random sample of rounds. The round is the
+ * unit, so whatever clusters inside one is in the variance.
+ *
+ * <p>A sample's own variance is too low just when it has missed the rare large rounds. So an arm
+ * also has room for a few more rounds like the group's most extreme, and the arm that such rounds
+ * would need has the variance that the other groups suggest, if that is more. A group that was
+ * seldom seen is bounded by the largest round of any such group. This assumes that what was not
+ * read resembles something that was; {@code bounds: worst-case} does not. See
+ * journal/ad-hoc-queries.md.
+ */
+final class RoundBounds {
+
+  /** How much has been read. */
+  record Sample(long rounds, long ofRounds, long unreadOffsets, int blocksInARound) {}
+
+  /** With fewer rounds, or fewer values among all groups, nothing is learned. */
+  private static final int LEAST_EVIDENCE = 20;
+
+  /** A group with a value in fewer rounds does not know its own variance. */
+  private static final int LEAST_HITS = 10;
+
+  private final Sample sample;
+  private final Aggregate aggregate;
+  private final ConfidenceConstants constants;
+  private final boolean isLearned;
+  private final boolean isWorstCase;
+
+  /** What one event can have. Either may be infinite. */
+  private final double least;
+
+  private final double most;
+
+  /** From a sum of squared deviations to the variance of an estimate, allowing for Student's t. */
+  private final double varianceFactor;
+
+  // Of all groups.
+  private double size;
+  private double spread;
+  private double outlierSquaresOfAGroup;
+  private double largestOfRare;
+
+  RoundBounds(
+      Job job, Aggregate aggregate, double confidence, Sample sample, List<RoundMoments> groups) {
+    this.sample = sample;
+    this.aggregate = aggregate;
+    constants = ConfidenceConstants.stated(confidence);
+    Field field = aggregate.field() == Aggregate.COUNT ? null : job.fields().get(aggregate.field());
+    least = field == null ? 1 : limit(field.min());
+    most = field == null ? 1 : limit(field.max());
+    isWorstCase = job.bounds() == Job.Bounds.WORST_CASE;
+    isLearned =
+        !isWorstCase
+            && sample.rounds() >= LEAST_EVIDENCE
+            && groups.stream().mapToLong(group -> group.hits).sum() >= LEAST_EVIDENCE;
+    varianceFactor = isLearned ? varianceFactor() : Double.NaN;
+    learnFrom(groups);
+  }
+
+  private static double limit(long units) {
+    return Math.abs((double) units) < Long.MAX_VALUE ? units : units * Double.POSITIVE_INFINITY;
+  }
+
+  private double varianceFactor() {
+    double n = (double) sample.rounds();
+    double level = new NormalDistribution(null, 0, 1).cumulativeProbability(constants.z());
+    double t = new TDistribution(null, n - 1).inverseCumulativeProbability(level) / constants.z();
+    return t * t * unreadPerRead() * (double) sample.ofRounds() / (n - 1);
+  }
+
+  private double unreadPerRead() {
+    return (double) (sample.ofRounds() - sample.rounds()) / (double) sample.rounds();
+  }
+
+  private void learnFrom(List<RoundMoments> groups) {
+    double largest = 0;
+    long rareHits = 0;
+    for (RoundMoments group : groups) {
+      size += group.size;
+      spread += group.spread(sample.rounds());
+      double outlier = Math.max(0, group.largest - 2 * group.second);
+      outlierSquaresOfAGroup += outlier * outlier / groups.size();
+      largest = Math.max(largest, group.largest);
+      if (group.hits < LEAST_HITS) {
+        rareHits += group.hits;
+        largestOfRare = Math.max(largestOfRare, group.largest);
+      }
+    }
+    if (rareHits < LEAST_EVIDENCE) {
+      largestOfRare = largest;
+    }
+  }
+
+  /** In whole units. Its estimate is NaN if the aggregate may be SQL's null. */
+  Bound of(RoundMoments group) {
+    return switch (aggregate.kind()) {
+      case SUM -> ofSum(group);
+      case MIN -> ofExtreme(group.least, least, group.hasValue() ? group.least : most);
+      case MAX -> ofExtreme(group.most, group.hasValue() ? group.most : least, most);
+    };
+  }
+
+  private static Bound ofExtreme(double seen, double low, double high) {
+    return outwards(seen, low, high);
+  }
+
+  /** An end that is too large for a double to hold exactly may have been rounded inwards. */
+  private static Bound outwards(double estimate, double low, double high) {
+    return new Bound(
+        estimate,
+        Math.max(Bound.NO_LOW, Math.abs(low) < 0x1p53 ? low : Math.nextDown(low)),
+        Math.abs(high) < 0x1p53 ? high : Math.nextUp(high));
+  }
+
+  private Bound ofSum(RoundMoments group) {
+    double estimate = group.sum * (1 + unreadPerRead());
+    double unread = (double) sample.unreadOffsets();
+    double low = group.sum + unread * Math.min(0, least);
+    double high = group.sum + unread * Math.max(0, most);
+    if (isLearned) {
+      double reach = reachOf(group) * unreadPerRead();
+      double own = group.spread(sample.rounds());
+      double suggested = Math.max(own, spread * group.size / size) + outlierSquaresOfAGroup;
+      double below = least < 0 ? suggested : own;
+      low = Math.max(low, estimate - constants.arm(below * varianceFactor, reach));
+      high = Math.min(high, estimate + constants.arm(suggested * varianceFactor, reach));
+    } else if (!isWorstCase) {
+      low = least < 0 ? Bound.NO_LOW : low;
+      high = Double.POSITIVE_INFINITY;
+    }
+    low = Math.floor(low);
+    high = Math.max(low + 1, Math.ceil(high)); // Equal ends would say that it is exact.
+    boolean mayBeNull = !group.hasValue() && aggregate.field() != Aggregate.COUNT;
+    return outwards(mayBeNull ? Double.NaN : Math.rint(estimate), low, high);
+  }
+
+  /** How far from the group's mean a kind of round may be, of which the sample has none. */
+  private double reachOf(RoundMoments group) {
+    double cap = Math.max(-least, most);
+    double itsShareOfCap = Double.isFinite(cap) ? cap * group.size / size : 0;
+    if (group.hits < LEAST_HITS) {
+      return Math.max(itsShareOfCap, largestOfRare);
+    }
+    double ofOneBlock = group.size / (double) sample.rounds() / sample.blocksInARound();
+    return Math.max(Math.max(itsShareOfCap, ofOneBlock), group.widestDeviation(sample.rounds()));
+  }
+}

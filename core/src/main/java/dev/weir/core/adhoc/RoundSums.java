@@ -1,0 +1,115 @@
+package dev.weir.core.adhoc;
+
+import dev.weir.core.compose.AdHocQuery;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.GroupMap;
+import dev.weir.core.recount.EventTiming;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.sample.EventBatch;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The exact sums of one round, or of several. One thread at a time uses an instance. */
+public final class RoundSums {
+
+  static final Comparator<AdHocQuery.Period> IN_ORDER =
+      Comparator.comparingLong(AdHocQuery.Period::toMs);
+
+  private final AdHocQuery query;
+  private final ExactTotals totals;
+  private final Set<Long> classes = new HashSet<>();
+  private long offsets;
+  private OffsetStretch block;
+  private PaneRuns.Times times;
+
+  public RoundSums(AdHocQuery query, Decoder decoder) {
+    this.query = query;
+    totals = new ExactTotals(query.compiled(), query.sums(), decoder, new ClassNoter());
+  }
+
+  private final class ClassNoter implements ExactTotals.Classifier {
+    private final ExactTotals.Classifier classifier = query.classifier();
+    private long last = LEFT_OUT;
+
+    @Override
+    public long classOf(long paneStartMs, Event event) {
+      long found = classifier.classOf(paneStartMs, event);
+      if (found != last && found != LEFT_OUT) {
+        classes.add(found);
+        last = found;
+      }
+      return found;
+    }
+
+    @Override
+    public EventTiming timingOf(long paneStartMs, Event event, Decoder.KafkaRecord record) {
+      return classifier.timingOf(paneStartMs, event, record);
+    }
+  }
+
+  /**
+   * Says which block the next batches are of.
+   *
+   * @param isStampedByBrokers then its offsets put every event in the range. Otherwise an event's
+   *     own timestamp must
+   */
+  public void begin(OffsetStretch next, boolean isStampedByBrokers) {
+    block = next;
+    offsets += next.length();
+    times =
+        new PaneRuns.Times(
+            query.openMs(), query.closeMs(), query.job().windowLengthMs(), isStampedByBrokers);
+    totals.beginPartition(next.partition());
+  }
+
+  /** Adds what a batch has of the block. */
+  public void add(EventBatch batch) {
+    if (batch.events() > 0) {
+      for (PaneRuns runs = new PaneRuns(batch, block, times); runs.nextRun(); ) {
+        totals.add(runs.paneStartMs(), runs);
+      }
+    }
+  }
+
+  void absorb(RoundSums other) {
+    totals.absorb(other.totals);
+    classes.addAll(other.classes);
+    offsets += other.offsets;
+  }
+
+  long offsets() {
+    return offsets;
+  }
+
+  ExactTotals totals() {
+    return totals;
+  }
+
+  /** By period and group, each aggregate in whole units, or null. */
+  SortedMap<AdHocQuery.Period, Map<List<String>, List<BigDecimal>>> byPeriod() {
+    SortedMap<AdHocQuery.Period, Map<List<String>, List<BigDecimal>>> all = new TreeMap<>(IN_ORDER);
+    query.periodsOf(classes).forEach(period -> all.computeIfAbsent(period, this::sumsIn));
+    return all;
+  }
+
+  private Map<List<String>, List<BigDecimal>> sumsIn(AdHocQuery.Period period) {
+    Map<List<String>, List<BigDecimal>> sums = new GroupMap<>();
+    totals.forEachRow(period.classes(), sums::put);
+    if (query.isGrandTotal() && sums.isEmpty()) {
+      sums.put(
+          List.of(),
+          query.aggregates().stream()
+              .map(each -> each.field() == Aggregate.COUNT ? BigDecimal.ZERO : null)
+              .toList());
+    }
+    return sums;
+  }
+}

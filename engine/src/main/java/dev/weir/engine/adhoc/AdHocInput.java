@@ -1,0 +1,150 @@
+package dev.weir.engine.adhoc;
+
+import static dev.weir.kafka.KafkaFutures.await;
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.adhoc.OffsetStretch;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.job.Sources;
+import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TimeSearch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** The topics that a job's only query reads, and where a time lies in them. */
+public final class AdHocInput implements Sources.Numbering {
+
+  /**
+   * The offsets that hold the records of some time.
+   *
+   * @param retainedFromMs present if records of that time may have been deleted: a later time from
+   *     which none were
+   * @param isHeldBack whether some lie behind an open transaction, and are left out
+   */
+  public record Located(
+      List<OffsetStretch> stretches, OptionalLong retainedFromMs, boolean isHeldBack) {}
+
+  private final Admin admin;
+  private final InputPartitions partitions;
+  private final List<TopicPartition> all;
+  private final Set<String> stampedByProducers = new TreeSet<>();
+
+  /** The admin client is used until {@link #locate} returns. */
+  public AdHocInput(KafkaSettings kafka, Admin admin, Job job) {
+    this.admin = admin;
+    long read = job.sourcesOf(job.queries().get(0));
+    Map<String, Integer> counts = new TreeMap<>();
+    for (int source = 0; source < job.sources().count(); source++) {
+      String topic = job.topics().get(source);
+      if (Sources.has(read, source)) {
+        counts.put(topic, partitionCount(kafka, topic));
+        if (!hasBrokersStamps(topic)) {
+          stampedByProducers.add(topic);
+        }
+      }
+    }
+    partitions = new InputPartitions(List.of()).covering(counts);
+    int count = counts.values().stream().mapToInt(Integer::intValue).sum();
+    all = IntStream.range(0, count).mapToObj(partitions::at).toList();
+  }
+
+  private int partitionCount(KafkaSettings kafka, String topic) {
+    try {
+      var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
+      return await(described).partitions().size();
+    } catch (UnknownTopicOrPartitionException e) {
+      throw new SetupException(
+          "There is no topic %s at %s. Check the job file.".formatted(topic, kafka.bootstrap()), e);
+    }
+  }
+
+  private boolean hasBrokersStamps(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var type =
+        await(admin.describeConfigs(List.of(resource)).values().get(resource))
+            .get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
+    return type != null && "LogAppendTime".equals(type.value());
+  }
+
+  public Set<String> stampedByProducers() {
+    return stampedByProducers;
+  }
+
+  InputPartitions partitions() {
+    return partitions;
+  }
+
+  boolean isStampedByBrokers(int partition) {
+    return !stampedByProducers.contains(all.get(partition).topic());
+  }
+
+  @Override
+  public Optional<String> topicOf(int partition) {
+    return Optional.of(all.get(partition).topic());
+  }
+
+  @Override
+  public OptionalLong joinedMs(int partition) {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * No record before the first that reaches {@code fromMs} is in the time. Brokers' stamps also say
+   * where it ends. Producers' do not, since one may be late or have a wrong clock.
+   */
+  public Located locate(long fromMs, long toMs) {
+    TimeSearch search = new TimeSearch(admin);
+    Map<TopicPartition, Long> ends = offsets(OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    Map<TopicPartition, Long> visible = offsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    Map<TopicPartition, TimeSearch.Found> firsts = search.first(all, fromMs);
+    Map<TopicPartition, TimeSearch.Found> beyond =
+        search.first(
+            all.stream().filter(p -> !stampedByProducers.contains(p.topic())).toList(), toMs);
+    Map<TopicPartition, Long> starts =
+        offsets(OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED);
+    List<OffsetStretch> stretches = new ArrayList<>();
+    long retainedFromMs = fromMs;
+    boolean isHeldBack = false;
+    for (int number = 0; number < all.size(); number++) {
+      TopicPartition partition = all.get(number);
+      TimeSearch.Found first = firsts.get(partition);
+      if (first != null) {
+        long end =
+            beyond.containsKey(partition) ? beyond.get(partition).offset() : ends.get(partition);
+        long from = Math.max(first.offset(), starts.get(partition));
+        isHeldBack |= end > Math.max(from, visible.get(partition));
+        stretches.add(new OffsetStretch(number, from, Math.min(end, visible.get(partition))));
+        if (from > 0 && from == starts.get(partition)) {
+          retainedFromMs = Math.max(retainedFromMs, first.stampMs() + 1);
+        }
+      }
+    }
+    return new Located(
+        stretches,
+        retainedFromMs > fromMs ? OptionalLong.of(retainedFromMs) : OptionalLong.empty(),
+        isHeldBack);
+  }
+
+  private Map<TopicPartition, Long> offsets(OffsetSpec spec, IsolationLevel level) {
+    var asked = all.stream().collect(toMap(partition -> partition, any -> spec));
+    return await(admin.listOffsets(asked, new ListOffsetsOptions(level)).all()).entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, found -> found.getValue().offset()));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.weir.engine.adhoc;
+
+import dev.weir.core.adhoc.AdHocAnswer;
+import dev.weir.core.adhoc.GrowingSample;
+import dev.weir.core.adhoc.OffsetStretch;
+import dev.weir.core.adhoc.RoundPlan;
+import dev.weir.core.adhoc.RoundSums;
+import dev.weir.core.compose.AdHocQuery;
+import dev.weir.core.job.Decoder;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.query.Decoders;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * Reads a plan's rounds on several threads. A round counts only once all before it do, since those
+ * that are quick to read are no fair sample. One thread owns an instance.
+ */
+public final class RoundReaders implements AutoCloseable {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** Twice the cores, since each waits for every fetch. Each also has buffers of some megabytes. */
+  private static final int THREADS = Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
+
+  private record Round(List<OffsetStretch> blocks, CompletableFuture<RoundSums> sums) {}
+
+  private final KafkaSettings kafka;
+  private final AdHocInput input;
+  private final AdHocQuery query;
+  private final RoundPlan plan;
+  private final long wantedRounds;
+  private final GrowingSample sample;
+  private final Queue<Round> uncounted = new ArrayDeque<>();
+  private final BlockingQueue<Round> untaken = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private volatile boolean isClosed;
+
+  /**
+   * Starts to read.
+   *
+   * @param estimates whether an answer may be asked for before every round is read
+   */
+  public RoundReaders(
+      KafkaSettings kafka,
+      AdHocInput input,
+      AdHocQuery query,
+      RoundPlan plan,
+      long mostRounds,
+      boolean estimates) {
+    this.kafka = kafka;
+    this.input = input;
+    this.query = query;
+    this.plan = plan;
+    wantedRounds = Math.min(mostRounds, plan.rounds());
+    var empty = new RoundSums(query, Decoders.of(query.job()));
+    sample = new GrowingSample(query, plan, empty, estimates);
+    deal();
+    for (int i = 0; i < Math.min(THREADS, wantedRounds); i++) {
+      Thread thread = new Thread(this::read, "query-" + i);
+      thread.setDaemon(true);
+      thread.setUncaughtExceptionHandler((its, cause) -> failure.completeExceptionally(cause));
+      thread.start();
+    }
+  }
+
+  private void deal() {
+    while (uncounted.size() < 2 * THREADS && sample.rounds() + uncounted.size() < wantedRounds) {
+      Round round = new Round(plan.next(), new CompletableFuture<>());
+      uncounted.add(round);
+      untaken.add(round);
+    }
+  }
+
+  private void read() {
+    Decoder decoder = Decoders.of(query.job());
+    try (var fetcher = new BlockingBatchFetcher(kafka, input.partitions())) {
+      while (!isClosed) {
+        Round round = untaken.poll(100, TimeUnit.MILLISECONDS);
+        if (round != null) {
+          RoundSums sums = new RoundSums(query, decoder);
+          for (int i = 0; i < round.blocks().size() && !isClosed; i++) {
+            OffsetStretch block = round.blocks().get(i);
+            sums.begin(block, input.isStampedByBrokers(block.partition()));
+            fetcher.read(block.partition(), block.from(), block.to(), PATIENCE, sums::add);
+          }
+          round.sums().complete(sums);
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+
+  public boolean isDone() {
+    return uncounted.isEmpty();
+  }
+
+  public long rounds() {
+    return sample.rounds();
+  }
+
+  /** Counts the next round if it comes in time. It throws if any thread has failed. */
+  public void step(Duration wait) {
+    CompletableFuture<RoundSums> next = uncounted.element().sums();
+    if (KafkaFutures.isDoneWithin(next, wait)) {
+      uncounted.remove();
+      sample.add(next.join());
+      deal();
+    } else if (failure.isDone()) {
+      KafkaFutures.await(failure);
+    }
+  }
+
+  public AdHocAnswer answer() {
+    return sample.answer();
+  }
+
+  /** Each thread ends after its current block. No round may be counted after this. */
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

@@ -1,0 +1,175 @@
+package dev.weir.engine.node;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeStatus;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.table.FollowedTable;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * Deletes what a job keeps in Kafka. It goes by the exact names that the job's versions give, never
+ * by a prefix, and spares any topic that a job reads or that another job would also call its own.
+ */
+public final class JobRemoval {
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final TopicNames names;
+  private final Set<String> topics = new TreeSet<>();
+  private final Set<String> groups = new TreeSet<>();
+  private final Set<String> spared = new TreeSet<>();
+  private boolean hasMembers;
+
+  /** Finds what there is to delete, and changes nothing. */
+  public JobRemoval(KafkaSettings kafka, Admin admin, TopicNames names, JobHistory history) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.names = names;
+    Set<String> existing = await(admin.listTopics().names());
+    Set<String> needed = readBy(history);
+    Set<String> ownGroups = groupsOf(names, history);
+    for (String topic : existing) {
+      Optional<TopicNames> other = jobDefinedIn(topic, existing);
+      other
+          .flatMap(this::otherHistory)
+          .ifPresent(
+              its -> {
+                needed.addAll(readBy(its));
+                needed.addAll(ownedBy(other.get(), its, existing));
+                ownGroups.removeAll(groupsOf(other.get(), its));
+              });
+    }
+    topics.addAll(ownedBy(names, history, existing));
+    topics.removeAll(needed);
+    existing.stream()
+        .filter(topic -> topic.startsWith(names.namespace() + ".") && !topics.contains(topic))
+        .forEach(spared::add);
+    admin.describeConsumerGroups(ownGroups).describedGroups().values().forEach(this::noteGroup);
+  }
+
+  /** The names of another job, if this looks like its job topic. */
+  private Optional<TopicNames> jobDefinedIn(String topic, Set<String> existing) {
+    return Optional.of(new TopicNames(topic.substring(0, Math.max(0, topic.lastIndexOf('.')))))
+        .filter(its -> its.job().equals(topic) && existing.contains(its.decisions()))
+        .filter(its -> !its.equals(names));
+  }
+
+  private Optional<JobHistory> otherHistory(TopicNames other) {
+    try {
+      return JobHistory.read(kafka, other);
+    } catch (SetupException e) {
+      throw new SetupException(
+          "Cannot tell which topics the job '%s' needs, so nothing is deleted. %s"
+              .formatted(other.namespace(), e.getMessage()),
+          e);
+    }
+  }
+
+  private static Set<String> readBy(JobHistory history) {
+    Set<String> read = new HashSet<>();
+    for (JobManifest version : history.versions()) {
+      Job job = history.job(version);
+      read.addAll(job.topics());
+      FollowedTable.of(job).forEach(table -> read.add(table.topic()));
+    }
+    return read;
+  }
+
+  private static Set<String> ownedBy(TopicNames names, JobHistory history, Set<String> existing) {
+    Set<String> own = new HashSet<>(names.ofComposers());
+    own.add(names.schemas());
+    for (JobManifest version : history.versions()) {
+      Job job = history.job(version);
+      own.addAll(names.ofVersion(version.jobVersion()).all());
+      FollowedTable.of(job).forEach(table -> own.add(names.table(table.id())));
+      for (int source = 0; source < job.sources().count(); source++) {
+        own.addAll(List.of(names.ofSource(source).cuts(), names.ofSource(source).inputEnds()));
+      }
+    }
+    Pattern clockOfABroker = Pattern.compile(Pattern.quote(names.clock()) + "-\\d+");
+    existing.stream().filter(clockOfABroker.asMatchPredicate()).forEach(own::add);
+    own.retainAll(existing);
+    return own;
+  }
+
+  private static Set<String> groupsOf(TopicNames names, JobHistory history) {
+    Set<String> own = new HashSet<>(Set.of(names.lateMarkGroup()));
+    history.versions().forEach(each -> own.add(names.ofVersion(each.jobVersion()).group()));
+    return own;
+  }
+
+  private void noteGroup(Future<ConsumerGroupDescription> described) {
+    try {
+      ConsumerGroupDescription group = await(described);
+      groups.add(group.groupId());
+      hasMembers |= !group.members().isEmpty();
+    } catch (GroupIdNotFoundException expired) {
+      // Kafka drops a group that has been idle for long.
+    }
+  }
+
+  public Set<String> topics() {
+    return topics;
+  }
+
+  public Set<String> groups() {
+    return groups;
+  }
+
+  /** The other topics whose names begin with the job's namespace. */
+  public Set<String> spared() {
+    return spared;
+  }
+
+  /** Throws a {@link SetupException} if a node runs, since it would make the topics again. */
+  public void requireNoNodes() {
+    List<String> nodes =
+        topics.contains(names.status()) || spared.contains(names.status())
+            ? RunningNodeFinder.read(kafka, names, System.currentTimeMillis()).stream()
+                .map(NodeStatus::node)
+                .toList()
+            : List.of();
+    if (hasMembers || !nodes.isEmpty()) {
+      throw new SetupException(
+          ("The job still has running nodes%s, so nothing is deleted. Stop them first. One that was"
+                  + " killed counts for a few more seconds.")
+              .formatted(nodes.isEmpty() ? "" : " " + nodes));
+    }
+  }
+
+  /** The job's definition goes last, so that a removal which fails can be run again. */
+  public void run() {
+    requireNoNodes();
+    admin.deleteConsumerGroups(groups).deletedGroups().values().forEach(JobRemoval::awaitGone);
+    delete(topics.stream().filter(topic -> !topic.equals(names.job())).toList());
+    delete(topics.stream().filter(names.job()::equals).toList());
+  }
+
+  private void delete(List<String> some) {
+    admin.deleteTopics(some).topicNameValues().values().forEach(JobRemoval::awaitGone);
+  }
+
+  private static void awaitGone(Future<Void> deletion) {
+    try {
+      await(deletion);
+    } catch (GroupIdNotFoundException | UnknownTopicOrPartitionException goneAlready) {
+      // That is all that was wanted.
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.weir.lab.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.TopicNames;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * {@code weir query} needs no job to have run, and {@code weir remove} deletes only a job's own.
+ */
+class QueryAndRemoveIT {
+
+  private static final String EVENT =
+      "{\"type\":\"impression\",\"campaign_id\":\"%s\",\"region\":\"eu\",\"cost_micros\":%d}";
+
+  @TempDir private Path folder;
+
+  private static ChildProcess query(Site site, long fromMs, long toMs, String sql, Object... more) {
+    List<Object> options = new ArrayList<>(List.of("--from", fromMs, "--to", toMs));
+    Collections.addAll(options, "--job", site.write("asked.yaml", site.jobText()));
+    Collections.addAll(options, more);
+    options.add(sql.replace("FROM events", "FROM " + site.input()));
+    return site.start("query", options.toArray());
+  }
+
+  /** Without the times. */
+  private static List<String> rows(String output) {
+    return BillsIT.rowsOf(output).map(line -> line.split(",", 3)[2]).toList();
+  }
+
+  @Test
+  void onADefaultTopicTheRangeIsOfTheRecordsOwnTimestamps() throws Exception {
+    long fromMs = System.currentTimeMillis() / 60_000 * 60_000 - 600_000;
+    long toMs = fromMs + 120_000;
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer =
+            Impressions.producer(Map.of("transactional.id", site.input(), "linger.ms", 100))) {
+      site.createInput(2, "CreateTime");
+      producer.initTransactions();
+      for (boolean commits : new boolean[] {false, true}) {
+        producer.beginTransaction();
+        // Each batch has times before the range, in both of its minutes, and after it.
+        for (int i = 0; i < 40_000; i++) {
+          long stampMs = fromMs + 60_000L * (2 - i % 4);
+          String event = EVENT.formatted("c", 1 + i % 4);
+          var unused =
+              producer.send(new ProducerRecord<>(site.input(), i / 4 % 2, stampMs, null, event));
+        }
+        producer.flush();
+        if (commits) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+      String total = "SELECT SUM(cost_micros) AS spend FROM events";
+      String byMinute = total + " GROUP BY TUMBLE(INTERVAL '1' MINUTE)";
+
+      assertThat(rows(Site.succeed(query(site, fromMs, toMs, byMinute))))
+          .containsExactly("30000,30000,30000", "20000,20000,20000");
+      String output = Site.succeed(query(site, fromMs, toMs, total, "--within", "10m"));
+      assertThat(output).contains("own timestamps", "Exact, from all 20,000 events");
+      assertThat(rows(output)).containsExactly("50000,50000,50000");
+      assertThat(Site.succeed(query(site, fromMs, toMs, total, "--rounds", 3)))
+          .contains("Estimated from", "--seed 1 --rounds 3")
+          .containsPattern("(?m)Z,\\d*,\\d+,$");
+      assertThat(admin.listTopics().names().get())
+          .noneMatch(topic -> topic.startsWith(site.topics().namespace() + "."));
+
+      var trim = Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(25_001));
+      admin.deleteRecords(trim).all().get();
+      MistakesIT.assertExplained(query(site, fromMs, toMs, total), "may have deleted");
+    }
+  }
+
+  @Test
+  void aQueryEqualsTheRecountEvenOnceTheJobIsRemoved() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      String namespace = site.topics().namespace();
+      site.createInput(2, "LogAppendTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      new Impressions(site.input()).send(producer, 5000, 2);
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      List<String> recounted = rows(site.run("recount", "--from", fromMs, "--to", toMs));
+      new Impressions(site.input()).send(producer, 100, 2);
+      MistakesIT.assertExplained(
+          site.start("remove", "--namespace", namespace, "--yes"), "running");
+      node.stop(Site.PATIENCE);
+      List<String> others = addNeighbours(site, admin);
+
+      await().atMost(Site.PATIENCE).until(() -> remove(site, "no").contains("type the namespace"));
+      assertThat(admin.listTopics().names().get()).containsAll(site.topics().all());
+      assertThat(remove(site, namespace)).contains("  " + site.topics().job(), "Removed");
+
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(admin.listTopics().names().get())
+                      .filteredOn(topic -> topic.startsWith(namespace + "."))
+                      .containsExactlyInAnyOrderElementsOf(others));
+      String sql =
+          "SELECT campaign_id, region, SUM(cost_micros) AS spend FROM events"
+              + " GROUP BY campaign_id, region";
+      assertThat(rows(Site.succeed(query(site, fromMs, toMs, sql))))
+          .isNotEmpty()
+          .isEqualTo(
+              recounted.stream()
+                  .map(row -> row.replaceFirst("^([^,]*,[^,]*)(,\\d+),.*", "$1$2$2$2"))
+                  .toList());
+    }
+  }
+
+  private static String remove(Site site, String answer) {
+    ChildProcess command = site.start("remove", "--namespace", site.topics().namespace());
+    command.tell(answer);
+    int exit = command.awaitExit(Site.PATIENCE);
+    assertThat(exit).as(command::output).isEqualTo(answer.equals("no") ? 1 : 0);
+    return command.output();
+  }
+
+  /**
+   * Makes topics whose names look like the job's, and stores a second job that reads its results.
+   * Gives all that must outlive the first.
+   */
+  private static List<String> addNeighbours(Site site, Admin admin) throws Exception {
+    TopicNames own = site.topics();
+    TopicNames other = new TopicNames(own.clock() + "-2");
+    List<String> made =
+        List.of(other.job(), other.decisions(), own.cuts() + "-old", own.table("of-users"));
+    admin
+        .createTopics(made.stream().map(name -> new NewTopic(name, 1, (short) 1)).toList())
+        .all()
+        .get();
+    String text =
+        site.jobText()
+            .replace("topic: " + site.input(), "topic: " + own.results())
+            .replace("FROM " + site.input(), "FROM `" + own.results() + "`")
+            .replace("namespace: " + own.namespace(), "namespace: " + other.namespace());
+    var manifest = Map.of("job_file", text, "first_window", 0, "seed", 1, "shards", 1);
+    String stored = new String(JsonRecords.write(manifest), UTF_8);
+    try (var producer = Impressions.producer(Map.of())) {
+      producer.send(new ProducerRecord<>(other.job(), stored)).get();
+    }
+    return Stream.concat(made.stream(), Stream.of(own.results())).toList();
+  }
+}

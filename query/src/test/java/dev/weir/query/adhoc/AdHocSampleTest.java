@@ -1,0 +1,269 @@
+package dev.weir.query.adhoc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.adhoc.AdHocAnswer;
+import dev.weir.core.adhoc.GrowingSample;
+import dev.weir.core.adhoc.OffsetStretch;
+import dev.weir.core.adhoc.RoundPlan;
+import dev.weir.core.adhoc.RoundSums;
+import dev.weir.core.compose.AdHocQuery;
+import dev.weir.core.compose.AdHocQuery.Row;
+import dev.weir.core.compose.AdHocQuery.Value;
+import dev.weir.core.job.Decoder;
+import dev.weir.query.BatchOfValues;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AdHocSampleTest {
+
+  private static final String JOB =
+      """
+      topic: events
+      fields:
+        campaign: {type: integer, min: 0, max: 1000}
+        cost: {type: integer, min: -1000000, max: 100000000}
+        price: {type: integer, min: 0, max: 100000000}
+      """;
+  private static final String BY_CAMPAIGN =
+      "SELECT campaign, SUM(price) AS spend, COUNT(*) AS n, SUM(cost) AS net FROM events"
+          + " GROUP BY campaign";
+  private static final int CAMPAIGNS = 60;
+  private static final int PARTITIONS = 4;
+  private static final int EVENTS = 200_000;
+  private static final int BLOCK = 64;
+
+  /** Campaigns follow Zipf's law in all of them. */
+  enum Traffic {
+    EVEN,
+    HASHED_KEYS,
+    BATCHES_OF_ONE_CAMPAIGN,
+    RARE_BATCHES_OF_ONE_CAMPAIGN,
+    HEAVY_TAIL,
+    RARE_DEAR_EVENTS,
+    CAMPAIGNS_COME_AND_GO
+  }
+
+  /** Events in partitions, and each campaign's true sums. */
+  private static final class Log {
+    final List<List<byte[]>> partitions = new ArrayList<>();
+    final Map<String, long[]> truth = new HashMap<>();
+
+    Log(Traffic traffic) {
+      IntStream.range(0, PARTITIONS).forEach(any -> partitions.add(new ArrayList<>()));
+      SplittableRandom random = new SplittableRandom(traffic.name().hashCode());
+      for (int i = 0; i < EVENTS; ) {
+        int campaign = (int) Math.pow(CAMPAIGNS + 1, random.nextDouble()) - 1;
+        int run = traffic == Traffic.BATCHES_OF_ONE_CAMPAIGN ? 1 + random.nextInt(200) : 1;
+        if (traffic == Traffic.RARE_BATCHES_OF_ONE_CAMPAIGN && random.nextInt(5000) == 0) {
+          campaign = random.nextInt(CAMPAIGNS);
+          run = 150;
+        } else if (traffic == Traffic.CAMPAIGNS_COME_AND_GO) {
+          campaign += 20 * (i / (EVENTS / 10));
+        }
+        int partition =
+            traffic == Traffic.HASHED_KEYS ? campaign % PARTITIONS : random.nextInt(PARTITIONS);
+        for (int end = i + run; i < end; i++) {
+          add(partition, campaign, price(traffic, random));
+        }
+      }
+    }
+
+    private static long price(Traffic traffic, SplittableRandom random) {
+      if (traffic == Traffic.HEAVY_TAIL) {
+        return (long) Math.min(1e8, 1000 * Math.pow(1 - random.nextDouble(), -1 / 1.2));
+      }
+      boolean isDear = traffic == Traffic.RARE_DEAR_EVENTS && random.nextInt(2000) == 0;
+      return isDear ? 1_000_000 : 500 + random.nextInt(1000);
+    }
+
+    private void add(int partition, int campaign, long price) {
+      long cost = 1200 - Math.min(price, 1_000_000);
+      String json = "{\"campaign\":" + campaign + ",\"price\":" + price + ",\"cost\":" + cost + "}";
+      partitions.get(partition).add(json.getBytes(UTF_8));
+      long[] sums = truth.computeIfAbsent(String.valueOf(campaign), any -> new long[3]);
+      sums[0] += price;
+      sums[1]++;
+      sums[2] += cost;
+    }
+
+    AdHocAnswer ask(AdHocQuery query, long seed, long mostRounds) {
+      List<OffsetStretch> all =
+          IntStream.range(0, PARTITIONS)
+              .mapToObj(p -> new OffsetStretch(p, 0, partitions.get(p).size()))
+              .toList();
+      RoundPlan plan = new RoundPlan(all, BLOCK, seed);
+      Decoder decoder = Decoders.of(query.job());
+      var sample = new GrowingSample(query, plan, new RoundSums(query, decoder), true);
+      while (sample.rounds() < Math.min(mostRounds, plan.rounds())) {
+        RoundSums round = new RoundSums(query, decoder);
+        for (OffsetStretch block : plan.next()) {
+          List<byte[]> events = partitions.get(block.partition());
+          int from = (int) Math.max(0, block.from() - 3); // A batch overhangs its block.
+          round.begin(block, true);
+          round.add(
+              new BatchOfValues(
+                  from, events.subList(from, (int) Math.min(events.size(), block.to() + 3))));
+        }
+        sample.add(round);
+      }
+      return sample.answer();
+    }
+  }
+
+  private static AdHocQuery query(String job, String sql) {
+    return new AdHocQuery(JobFile.parseWith(job, sql), 0, 60_000);
+  }
+
+  private static List<Row> rowsOf(AdHocAnswer answer) {
+    return answer.rows().get(answer.rows().firstKey());
+  }
+
+  private static boolean holds(Value value, long truth) {
+    return (value.low() == null || value.low().doubleValue() <= (double) truth)
+        && (value.high() == null || (double) truth <= value.high().doubleValue());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void boundsHoldAtTheirConfidence(Traffic traffic) {
+    Log log = new Log(traffic);
+    AdHocQuery query = query(JOB, BY_CAMPAIGN);
+    for (int rounds : new int[] {20, 100}) {
+      int[] held = new int[3];
+      int rows = 0;
+      for (int seed = 0; seed < 60; seed++) {
+        for (Row row : rowsOf(log.ask(query, seed, rounds))) {
+          rows++;
+          for (int i = 0; i < held.length; i++) {
+            assertThat(row.values().get(i).high()).isNotNull();
+            held[i] += holds(row.values().get(i), log.truth.get(row.group().get(0))[i]) ? 1 : 0;
+          }
+        }
+      }
+      for (int each : held) {
+        assertThat((double) each / rows).as("after %d rounds", rounds).isGreaterThan(0.95);
+      }
+    }
+  }
+
+  /** One group has no others to learn from. */
+  @ParameterizedTest
+  @EnumSource
+  void theBoundOfAGrandTotalHolds(Traffic traffic) {
+    Log log = new Log(traffic);
+    AdHocQuery query = query(JOB, "SELECT SUM(price) AS spend FROM events WHERE campaign < 30");
+    long truth =
+        IntStream.range(0, 30)
+            .mapToLong(c -> log.truth.getOrDefault(String.valueOf(c), new long[1])[0])
+            .sum();
+
+    assertThat(
+            IntStream.range(0, 100)
+                .filter(
+                    seed -> holds(rowsOf(log.ask(query, seed, 40)).get(0).values().get(0), truth))
+                .count())
+        .isGreaterThanOrEqualTo(95);
+  }
+
+  @Test
+  void hashedKeysLeaveALargeGroupsBoundNarrow() {
+    AdHocQuery query = query(JOB, BY_CAMPAIGN + " ORDER BY n DESC LIMIT 1");
+
+    List<Row> rows = rowsOf(new Log(Traffic.HASHED_KEYS).ask(query, 1, 200));
+
+    Value count = rows.get(0).values().get(1);
+    assertThat(rows).singleElement().matches(row -> !row.uncertain());
+    assertThat(count.high().doubleValue() / count.estimate().doubleValue()).isBetween(1.001, 1.03);
+  }
+
+  @Test
+  void itIsExactOnlyOnceItHasReadEverything() {
+    Log log = new Log(Traffic.HASHED_KEYS);
+    AdHocQuery query = query(JOB, BY_CAMPAIGN);
+
+    AdHocAnswer whole = log.ask(query, 7, Long.MAX_VALUE);
+    AdHocAnswer nearly = log.ask(query, 7, whole.rounds() - 1);
+
+    assertThat(rowsOf(whole)).hasSameSizeAs(log.truth.keySet());
+    for (Row row : rowsOf(whole)) {
+      BigDecimal spend = BigDecimal.valueOf(log.truth.get(row.group().get(0))[0]);
+      Value value = row.values().get(0);
+      assertThat(List.of(value.estimate(), value.low(), value.high()))
+          .allMatch(each -> each.compareTo(spend) == 0);
+    }
+    assertThat(nearly.isExact()).isFalse();
+    assertThat(rowsOf(nearly))
+        .flatMap(Row::values)
+        .allMatch(value -> value.low().compareTo(value.high()) < 0);
+  }
+
+  @Test
+  void aBoundIsOpenWhileTooLittleHasBeenSeen() {
+    Log log = new Log(Traffic.EVEN);
+    AdHocQuery rare = query(JOB, "SELECT COUNT(*) AS n FROM events WHERE price + campaign = 558");
+
+    assertThat(rowsOf(log.ask(query(JOB, BY_CAMPAIGN), 1, 5)))
+        .flatMap(Row::values)
+        .allMatch(value -> value.high() == null);
+    assertThat(rowsOf(log.ask(rare, 1, 25)).get(0).values().get(0).high()).isNull();
+  }
+
+  @Test
+  void anExtremeOrAWorstCaseRestsOnNoAssumption() {
+    Log log = new Log(Traffic.EVEN);
+    String sql = "SELECT MAX(price) AS most, COUNT(*) AS n FROM events WHERE campaign = 3";
+
+    AdHocAnswer answer = log.ask(query(JOB + "bounds: worst-case\n", sql), 1, 100);
+
+    List<Value> values = rowsOf(answer).get(0).values();
+    assertThat(values.get(0).low()).isEqualTo(values.get(0).estimate());
+    assertThat(values.get(0).high()).isEqualByComparingTo("100000000");
+    assertThat(values.get(1).high().subtract(values.get(1).low()).longValue())
+        .isEqualTo(EVENTS - answer.events());
+  }
+
+  @Test
+  void theRoundsHoldEveryOffsetOnce() {
+    for (int partitions : new int[] {1, 3, 100}) {
+      List<OffsetStretch> all =
+          IntStream.range(0, partitions)
+              .mapToObj(p -> new OffsetStretch(p, 7, 7 + 50_000 / (1 + p * p * p)))
+              .toList();
+      RoundPlan plan = new RoundPlan(all, BLOCK, partitions);
+      BitSet seen = new BitSet();
+      long dealt = 0;
+      for (long round = 0; round < plan.rounds(); round++) {
+        for (OffsetStretch block : plan.next()) {
+          assertThat(block.from()).isGreaterThanOrEqualTo(7);
+          assertThat(block.to()).isLessThanOrEqualTo(all.get(block.partition()).to());
+          int base = block.partition() * 60_000;
+          seen.set(base + (int) block.from(), base + (int) block.to());
+          dealt += block.length();
+        }
+      }
+      assertThat((long) seen.cardinality()).isEqualTo(dealt).isEqualTo(plan.offsets());
+    }
+  }
+
+  @Test
+  void onlyAQueryOverAPastRangeMayLackAWindow() {
+    assertThatThrownBy(() -> JobFile.parse(JOB + "queries: {q: {sql: '" + BY_CAMPAIGN + "'}}"))
+        .hasMessageContaining("needs exactly one window");
+    assertThatThrownBy(() -> query(JOB, "SELECT SUM(prize) AS spend FROM events"))
+        .hasMessageStartingWith("In the SQL: ");
+  }
+}
