@@ -345,6 +345,7 @@ final class FetchScheduler {
     long untilMs = log.nowMs() + LONGEST_SCAN_MS;
     // Older windows first, since their partials are waited for.
     arrivals.sort(Comparator.comparingLong(arrival -> arrival.cursor().windowMs()));
+    arrivals.forEach(each -> each.cursor().setInScan(!each.fetched().batches().isEmpty()));
     for (Arrival arrival : arrivals) {
       Fetch fetch = arrival.fetch();
       if (cursorGroup.awaits(arrival.cursor(), fetch.offset(), fetch.isSampled())
@@ -354,6 +355,7 @@ final class FetchScheduler {
         meanwhile.run();
       }
     }
+    arrivals.forEach(each -> each.cursor().setInScan(false));
     arrivals.clear();
     fetchedTo.clear();
   }

@@ -32,6 +32,9 @@ public enum FormatFeature {
   /** Composed results are written under an id that has the coordinator of shard 0. */
   COMPOSER_BESIDE_SHARD(4),
 
+  /** A lagging reader lends ranges of offsets, and reports and plans name them. */
+  LENT_RANGES(4),
+
   /** Rows are published in blocks of columns too. */
   BLOCKS(4),
 

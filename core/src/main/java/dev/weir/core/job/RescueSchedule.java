@@ -1,12 +1,18 @@
 package dev.weir.core.job;
 
 /**
- * When other nodes sample the offsets that a dead or frozen reader has left unreported. Times are
- * counted back from the cutoff, in rounds of 0.1 s, or less if the deadline is under 2 s. With a 2
- * s deadline:
+ * When readers help each other: with a lagging one's backlog, or with the offsets that a dead or
+ * frozen one has left unreported. Times near the cutoff are counted back from it, in rounds of 0.1
+ * s, or less if the deadline is under 2 s. With a 2 s deadline:
  *
  * <pre>
- *  -0.4 s nodes start to report their progress in every round 0 s from now on, the partitions of a silent node, or of no node, are rescued 0.5 s a rescuer starts even if it has yet to finish its own partitions 0.9 s rescuers mean to be done 1.3 s cutoff
+ *   -2.0 s   a silent node's partitions are rescued, if other readers have room
+ *   -0.4 s   all nodes report their progress in every round, and not only the busy ones
+ *    0.0 s   the partitions of a silent node, or of no node, are rescued in any case
+ *    0.45 s  a reader lends no more of this window
+ *    0.5 s   a helper starts even if it has yet to finish its own partitions
+ *    0.9 s   helpers mean to be done
+ *    1.3 s   cutoff
  * </pre>
  *
  * <p>A longer deadline leaves the consumer group time to move a dead node's partitions, so there a
@@ -19,6 +25,7 @@ package dev.weir.core.job;
 public record RescueSchedule(DeadlineSchedule schedule) {
 
   private static final long LONGEST_ROUND_MS = 100;
+  private static final long LONGEST_LOAN_AFTER_CUTOFF_MS = 15_000;
 
   public RescueSchedule(Job job) {
     this(new DeadlineSchedule(job));
@@ -45,6 +52,35 @@ public record RescueSchedule(DeadlineSchedule schedule) {
     return beforeCutoff(window, 13);
   }
 
+  /**
+   * When a rescue begins if other readers have room for it. From then on no new owner takes the
+   * partition over.
+   */
+  public long earlyRescueFromMs(long window) {
+    long leadMs = Math.min(20 * roundMs(), schedule.windowLengthMs() / 5);
+    boolean isRescuedAtOnce = rescueFromMs(window) <= schedule.endMs(window);
+    return isRescuedAtOnce ? schedule.endMs(window) - leadMs : rescueFromMs(window);
+  }
+
+  /** A reader lends what it could not read by this time. */
+  public long finishesAloneByMs(long window) {
+    return schedule.endMs(window) + schedule.deadlineMs() / 4;
+  }
+
+  /** About how long a short range takes from being lent to being read. */
+  public long loanTakesMs() {
+    return 3 * roundMs();
+  }
+
+  public long lendsUntilMs(long window) {
+    return schedule.endMs(window) + schedule.deadlineMs() * 9 / 40;
+  }
+
+  /** When a lent range is given up, although its window may still be unpublished. */
+  public long loanEndsMs(long window) {
+    return schedule.cutoffMs(window) + LONGEST_LOAN_AFTER_CUTOFF_MS;
+  }
+
   public long ownFirstUntilMs(long window) {
     return beforeCutoff(window, 8);
   }
@@ -61,10 +97,8 @@ public record RescueSchedule(DeadlineSchedule schedule) {
    */
   public long takeoverMs(long nowMs) {
     long window = schedule.liveWindow(nowMs);
-    long leadMs = Math.min(20 * roundMs(), schedule.windowLengthMs() / 5);
-    boolean isRescuedAtOnce = rescueFromMs(window) <= schedule.endMs(window);
-    boolean isNear = schedule.endMs(window) - nowMs < leadMs;
-    return isRescuedAtOnce && isNear ? schedule.abandonMs(window) : nowMs;
+    long fromMs = earlyRescueFromMs(window);
+    return fromMs < schedule.endMs(window) && nowMs > fromMs ? schedule.abandonMs(window) : nowMs;
   }
 
   private long beforeCutoff(long window, int rounds) {

@@ -6,8 +6,10 @@ import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -43,6 +45,9 @@ public final class CursorGroup {
   /** Limits the periodic partials of a window, since a merger holds them all until the close. */
   private static final int MOST_PER_WINDOW = 60;
 
+  /** A partial that only shortens a possible rescue needs this many events for each stratum. */
+  private static final int EVENTS_WORTH_SECURING = 20;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final DeadlineSchedule schedule;
@@ -54,6 +59,12 @@ public final class CursorGroup {
   private final List<Runnable> awaitingDrain = new ArrayList<>();
   private final PartialsBySource partials;
   private final long periodMs;
+
+  /** Whether its cursors may soon lend, for which they must know where their window ends. */
+  boolean seeksWindowEnds;
+
+  /** False if what it reads may yet be withdrawn, so that a partial would be in mergers' way. */
+  boolean sendsBeforeClose = true;
 
   private List<PartitionCursor> ready = List.of();
   private long tickedMs;
@@ -109,6 +120,24 @@ public final class CursorGroup {
     return going;
   }
 
+  /**
+   * Removes cursors whose offsets another reader now reports. What they have read must not be sent,
+   * so the others, which share their partials, start again from where they last reported.
+   */
+  void withdraw(Predicate<PartitionCursor> goes) {
+    if (cursors.stream().anyMatch(cursor -> goes.test(cursor) && !cursor.isSpent())) {
+      partials.discard();
+      cursors.forEach(PartitionCursor::startAgain);
+    }
+    members.removeIf(goes);
+    cursors.retainAll(members);
+    partials.retainAll(members);
+  }
+
+  LoadShedder shedder() {
+    return shedder;
+  }
+
   List<PartitionCursor> cursors() {
     return Collections.unmodifiableList(cursors);
   }
@@ -128,12 +157,12 @@ public final class CursorGroup {
    * partition has one cursor at a time.
    */
   void choose(Predicate<PartitionCursor> mayRead, double longestRoundMs, long nowMs) {
-    Set<Integer> partitions = new HashSet<>();
+    Map<Integer, PartitionCursor> firstOf = new HashMap<>();
     List<PartitionCursor> chosen = new ArrayList<>();
     long oldestMs = Long.MAX_VALUE;
     for (PartitionCursor cursor : cursors) {
       if (!cursor.isDone()
-          && partitions.add(cursor.partition())
+          && takesTurn(cursor, firstOf.putIfAbsent(cursor.partition(), cursor))
           && !cursor.isParked(nowMs)
           && mayRead.test(cursor)) {
         chosen.add(cursor);
@@ -151,6 +180,15 @@ public final class CursorGroup {
     if (!ready.isEmpty()) {
       shedder.share(ready, scanners.allocation.areKeysHashed(), longestRoundMs, nowMs);
     }
+  }
+
+  /** One that waits behind its partition's first cursor adds to what that must leave time for. */
+  private static boolean takesTurn(PartitionCursor cursor, PartitionCursor first) {
+    cursor.queuedBehind = 0;
+    if (first != null && first.windowMs() == cursor.windowMs()) {
+      first.queuedBehind += cursor.leftOfWindow();
+    }
+    return first == null;
   }
 
   private static boolean isSilent(PartitionCursor cursor, long nowMs) {
@@ -197,7 +235,7 @@ public final class CursorGroup {
 
   /** Whether a cursor may have to skip, for which it must know where its window ends so far. */
   public boolean isBehind(PartitionCursor cursor, long nowMs) {
-    return maySkip && cursor.isLocated() && shedder.isBehind(cursor, nowMs);
+    return maySkip && cursor.isLocated() && (seeksWindowEnds || shedder.isBehind(cursor, nowMs));
   }
 
   /**
@@ -213,9 +251,12 @@ public final class CursorGroup {
         return Optional.empty();
       } else if (turn == null || !turn.skips()) {
         long offsets = turn == null ? quota(cursor) : turn.length();
-        return ahead != null && (offsets == 1 || shedder.isSkipping(nowMs))
+        long left =
+            cursor.stopsAtOffset()
+                - Math.max(0, ahead == null ? cursor.position() : ahead.nextOffset());
+        return ahead != null && (offsets == 1 || left <= 0 || shedder.isSkipping(nowMs))
             ? Optional.empty()
-            : Optional.of(stream(cursor, ahead, offsets, nowMs));
+            : Optional.of(stream(cursor, ahead, Math.min(offsets, left), nowMs));
       } else if (ahead == null && drainingSinceMs == NEVER) {
         cursor.beginCircularSample(turn.range(), turn.length());
         cursor.timeShare.skip(cursor.windowMs(), turn.range() - turn.length());
@@ -268,11 +309,8 @@ public final class CursorGroup {
       cursor.closeBefore(batch, nowMs);
       return false;
     }
-    boolean taken =
-        cursor.take(
-            BatchSlice.of(batch, cursor.position(), batch.nextOffset()),
-            decodesAllOf(cursor),
-            nowMs);
+    EventBatch part = BatchSlice.of(batch, cursor.position(), cursor.stopsAtOffset());
+    boolean taken = cursor.take(part, decodesAllOf(cursor), nowMs);
     if (partials.mustBeSent()) {
       partials.sendAll();
     }
@@ -351,9 +389,12 @@ public final class CursorGroup {
     partials.sendAll();
   }
 
-  void tick(long nowMs) {
+  /**
+   * The events a millisecond in {@code besidePerMs} are what the reader must read for other groups.
+   */
+  void tick(double besidePerMs, long nowMs) {
     if (maySkip && !ready.isEmpty() && scanners.gainsByShedding()) {
-      shedder.chooseDecoding(ready, eventsPerSecond() / 1e3, nowMs);
+      shedder.chooseDecoding(ready, eventsPerSecond() / 1e3, besidePerMs, nowMs);
     }
     if (tickedMs == 0) {
       tickedMs = sentMs = nowMs;
@@ -387,10 +428,26 @@ public final class CursorGroup {
     boolean isAboutToSend = isClosing(nowMs) && nowMs < schedule.sendByMs(windowMs);
     return (isPeriodOver
             && !isAboutToSend
-            && (isOld || wantsNewReservoirs() || partials.isAnyWorthSending()))
+            && (sendsBeforeClose || isClosing(nowMs))
+            && (isOld
+                || wantsNewReservoirs()
+                || partials.isAnyWorthSending()
+                || isTooMuchToRescue(schedule.endMs(windowMs) - nowMs)))
         || (nowMs - sentMs > schedule.roundMs() && partials.isAnyFull())
         || ready.stream()
             .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
+  }
+
+  /**
+   * Whether rescuers who have room might still be unable to read again, in time, what has not been
+   * sent. That is so if it is over a round's work, and took longer to arrive than the window has
+   * left. A busy reader then sends 7, 3 and 1 s before a close, and a calm one no more than before.
+   */
+  private boolean isTooMuchToRescue(long toCloseMs) {
+    double unsent = (double) partials.unsentEvents(EVENTS_WORTH_SECURING);
+    return shedder.hasHelp()
+        && unsent > 2 * scanners.throughput.eventsPerMs(false) * (double) schedule.roundMs()
+        && unsent > 0.8 * eventsPerSecond() * (double) toCloseMs / 1e3;
   }
 
   /** Whether reservoirs should be resized, which can be done only by beginning a new partial. */

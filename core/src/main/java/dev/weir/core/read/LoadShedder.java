@@ -3,6 +3,7 @@ package dev.weir.core.read;
 import static java.util.Comparator.comparingDouble;
 
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.RescueSchedule;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -24,7 +25,8 @@ import java.util.stream.IntStream;
  * steady p gives far narrower bounds than one that swings about the same mean. Rates and speeds are
  * averaged over seconds for that reason. {@code journal/level-keep.md} has the measurements.
  *
- * <p>Before it skips any offset, a reader that is short of CPU stops decoding every event.
+ * <p>Before it skips any offset, a reader that is short of CPU stops decoding every event. Then,
+ * while other readers have room, it {@linkplain BacklogLender lends} them its backlog.
  */
 final class LoadShedder {
 
@@ -80,12 +82,24 @@ final class LoadShedder {
   /** A reader decodes everything again once that would take less than this share of its time. */
   private static final double EXACT_FITS_BELOW = 0.85;
 
+  /** While a few cursors catch up, each in turn gets little. That is no reason for a first skip. */
+  private static final double LEAST_EFFICIENCY_WITH_ROOM = 0.75;
+
+  /** About the share of its events that a busy reader decodes for a sample. */
+  private static final double USUALLY_DECODED = 0.25;
+
   private final DeadlineSchedule schedule;
+  private final RescueSchedule rescueTimes;
   private final boolean decodesAllItReads;
   private final ThroughputEstimator throughput;
   private final LongUnaryOperator fixedDueMs;
 
+  /** When its cursors last lent a range. */
+  long lentMs;
+
   private boolean decodesAll = true;
+  private boolean mayDecodeAll = true;
+  private boolean clusterHasRoom;
   private long skippedMs = Long.MIN_VALUE / 2;
   private double roundMs;
 
@@ -101,6 +115,7 @@ final class LoadShedder {
       boolean decodesAllItReads) {
     this.decodesAllItReads = decodesAllItReads;
     this.schedule = schedule;
+    rescueTimes = new RescueSchedule(schedule);
     this.throughput = throughput;
     this.fixedDueMs = fixedDueMs;
     roundMs = (double) schedule.roundMs();
@@ -108,6 +123,53 @@ final class LoadShedder {
 
   boolean decodesAll() {
     return decodesAll;
+  }
+
+  /** Says whether the window can still be exact, so that decoding every event is of any use. */
+  void mayDecodeAll(boolean may) {
+    mayDecodeAll = may || decodesAllItReads;
+    decodesAll &= mayDecodeAll;
+  }
+
+  /** Whether it would be faster if it decoded only a sample. */
+  boolean couldDecodeLess() {
+    return decodesAll && !decodesAllItReads;
+  }
+
+  /** Tells it whether all readers together can read everything, its own backlog included. */
+  void clusterHasRoom(boolean hasRoom) {
+    clusterHasRoom = hasRoom;
+  }
+
+  boolean clusterHasRoom() {
+    return clusterHasRoom;
+  }
+
+  /** Whether other readers can take what its own partitions have too much of. */
+  boolean hasHelp() {
+    return clusterHasRoom && fixedDueMs == null;
+  }
+
+  /** Whether a cursor puts off skipping, since the cluster has room and there is time to use it. */
+  boolean countsOnHelp(PartitionCursor cursor, long nowMs) {
+    return clusterHasRoom && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
+  }
+
+  /**
+   * How fast the reader can read without skipping. One that decodes everything has yet to find that
+   * out, and hopes for the best.
+   */
+  double bestSpeed(long nowMs) {
+    double lengthMs = (double) schedule.windowLengthMs();
+    double elapsedMs = (double) Math.max(schedule.roundMs(), nowMs - schedule.windowOf(nowMs));
+    double decoded = throughput.lastingShareDecoded(decodesAllItReads, elapsedMs / lengthMs);
+    return throughput.lastingSpeedAt(
+        couldDecodeLess() ? Math.min(decoded, USUALLY_DECODED) : decoded);
+  }
+
+  /** How fast it will read the rest of a cursor's window, if the CPU stays as it is now. */
+  double presentSpeed(PartitionCursor cursor) {
+    return throughput.speedAt(throughput.lastingShareDecoded(decodesAll, elapsedShare(cursor)));
   }
 
   /** Whether it has skipped offsets in the last few rounds. */
@@ -164,7 +226,7 @@ final class LoadShedder {
     double soonestMs = Double.POSITIVE_INFINITY;
     for (int i = 0; i < needs.length; i++) {
       double leftMs = leftMs(ready.get(i), isSkipping(nowMs), nowMs);
-      needs[i] = (1 + ready.get(i).leftOfWindow()) / leftMs;
+      needs[i] = (1 + ready.get(i).leftOfWindow() + ready.get(i).queuedBehind) / leftMs;
       needed += needs[i];
       soonestMs = Math.min(soonestMs, leftMs);
     }
@@ -206,20 +268,21 @@ final class LoadShedder {
   }
 
   /** Chooses between decoding every event and a sample. Call it at each tick. */
-  void chooseDecoding(List<PartitionCursor> ready, double arrivingPerMs, long nowMs) {
+  void chooseDecoding(
+      List<PartitionCursor> ready, double arrivingPerMs, double besidePerMs, long nowMs) {
     double needed = 0;
     double backlog = 0;
-    boolean isBehind = false;
+    boolean isBehind = besidePerMs > 0;
     for (PartitionCursor cursor : ready) {
       needed += cursor.leftOfWindow() / leftMs(cursor, nowMs);
       backlog += (double) cursor.backlog();
       isBehind |= cursor.backlog() > 0 && lagMs(cursor, nowMs) > slackMs() / 2;
     }
-    double load = Math.max(needed, arrivingPerMs) / throughput.eventsPerMs(true);
+    double load = (Math.max(needed, arrivingPerMs) + besidePerMs) / throughput.eventsPerMs(true);
     // A burst's backlog is still sampled, since decoding it all would only add to the lag.
     double backlogMs = backlog / throughput.eventsPerMs(true);
     boolean exactFits = load < EXACT_FITS_BELOW && backlogMs < (double) schedule.readerLagMs();
-    decodesAll = decodesAll ? !isBehind || load <= 1 : exactFits;
+    decodesAll = mayDecodeAll && (decodesAll ? !isBehind || load <= 1 : exactFits);
   }
 
   /**
@@ -238,7 +301,13 @@ final class LoadShedder {
     double leftMs = Math.max((double) schedule.roundMs(), dueMs - (double) nowMs);
     var outlook =
         new ReservoirHeadStartPlanner.Outlook((double) read, 1 + left, leftMs, keysAreHashed);
-    return new ReservoirHeadStartPlanner(throughput).level(outlook);
+    double level = new ReservoirHeadStartPlanner(throughput).level(outlook);
+    // Lending costs no accuracy, so a reader that has help stays within the target, and well within
+    // it once it has begun to lend.
+    boolean lends = nowMs - lentMs < schedule.windowLengthMs();
+    double speed = lends ? throughput.eventsPerMs(false) : throughput.speedAt(0);
+    double readsItself = (double) read + Math.min(left, speed * leftMs);
+    return hasHelp() ? Math.min(level, (lends ? 0.5 : 0.75) * readsItself) : level;
   }
 
   /** How many offsets a cursor gets in one round. */
@@ -272,7 +341,7 @@ final class LoadShedder {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
     double keep = keep(cursor, quota, nowMs);
-    boolean skips = keep < skipsBelow(cursor, nowMs);
+    boolean skips = keep < skipsBelow(cursor, nowMs) && !countsOnHelp(cursor, nowMs);
     long passable = cursor.passable();
     double range = quota / keep;
     if (skips && (double) passable < range / 2 && mayAwaitMorePassable(cursor, nowMs)) {
@@ -345,15 +414,13 @@ final class LoadShedder {
    * skipping, it is lowered further if need be, to keep the backlog short.
    */
   private double keep(PartitionCursor cursor, double quota, long nowMs) {
-    // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
-    double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2);
-    double share = cursor.timeShare.share * cursor.timeShare.efficiency(prior);
+    double share = cursor.timeShare.share * efficiency(cursor, nowMs);
     double speed = share * throughput.eventsPerMs(decodesAll);
     double lasting = share * lastingSpeed(cursor);
-    double leftMs = leftMs(cursor, nowMs);
+    double leftMs = Math.max(leftMs(cursor, nowMs), patienceMs(cursor, nowMs));
     double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
     double inTime = speed * soonMs + lasting * (leftMs - soonMs);
-    double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow());
+    double keep = Math.max(quota / 2, inTime) / (1 + cursor.leftOfWindow() + cursor.queuedBehind);
     if (fixedDueMs != null || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
       return keep;
     }
@@ -363,9 +430,32 @@ final class LoadShedder {
     return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
   }
 
+  /**
+   * The time that a cursor may take if that saves its window's first skip. Where all readers have
+   * room, only a few ever need it, so mergers have little left to do after it.
+   */
+  private double patienceMs(PartitionCursor cursor, long nowMs) {
+    return clusterHasRoom && !isSkipping(nowMs)
+        ? (double) (schedule.sendByMs(cursor.windowMs()) - nowMs)
+        : 0;
+  }
+
+  private double efficiency(PartitionCursor cursor, long nowMs) {
+    // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
+    double measured =
+        cursor.timeShare.efficiency(quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2));
+    return clusterHasRoom && !isSkipping(nowMs)
+        ? Math.max(measured, LEAST_EFFICIENCY_WITH_ROOM)
+        : measured;
+  }
+
   private double lastingSpeed(PartitionCursor cursor) {
+    return throughput.lastingEventsPerMs(decodesAll, elapsedShare(cursor));
+  }
+
+  private double elapsedShare(PartitionCursor cursor) {
     double readMs = (double) Math.max(schedule.roundMs(), cursor.readToMs() - cursor.windowMs());
-    return throughput.lastingEventsPerMs(decodesAll, readMs / (double) schedule.windowLengthMs());
+    return readMs / (double) schedule.windowLengthMs();
   }
 
   /** Notes that a cursor is about to fetch, and learns from how its last fetch went. */

@@ -261,9 +261,7 @@ final class OpenPartials {
 
   /** Whether some partial holds so many events that sending it costs little beside reading them. */
   boolean isAnyWorthSending() {
-    return windows.values().stream()
-        .map(window -> window.scanner)
-        .anyMatch(s -> s != null && s.eventsRead() > (long) EVENTS_WORTH_A_STRATUM * s.strata());
+    return unsentEvents(EVENTS_WORTH_A_STRATUM) > 0;
   }
 
   /** Sends the windows that every cursor has left. */
@@ -275,6 +273,23 @@ final class OpenPartials {
     if (!windows.isEmpty() && windows.firstKey() < oldestMs) {
       sendBefore(oldestMs);
     }
+  }
+
+  /** Forgets all that has not been sent. */
+  void discard() {
+    windows.clear();
+  }
+
+  /**
+   * The events in the largest partial that has not been sent, if it has so many for each stratum.
+   */
+  long unsentEvents(int leastForAStratum) {
+    return windows.values().stream()
+        .map(window -> window.scanner)
+        .filter(s -> s != null && s.eventsRead() > (long) leastForAStratum * s.strata())
+        .mapToLong(BatchScanner::eventsRead)
+        .max()
+        .orElse(0);
   }
 
   void sendAll() {

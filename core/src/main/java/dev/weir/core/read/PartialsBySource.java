@@ -84,6 +84,14 @@ final class PartialsBySource {
     parts.values().forEach(part -> part.partials.sendClosed());
   }
 
+  void discard() {
+    parts.values().forEach(part -> part.partials.discard());
+  }
+
+  long unsentEvents(int leastForAStratum) {
+    return parts.values().stream().mapToLong(p -> p.partials.unsentEvents(leastForAStratum)).sum();
+  }
+
   boolean mustBeSent() {
     return isAny(OpenPartials::mustBeSent);
   }

@@ -35,12 +35,16 @@ public final class PartitionCursor {
   /** How many runs of offsets it has left unread in its window. */
   int gaps;
 
+  /** The offsets in other borrowed ranges of its partition and window, which wait for it. */
+  double queuedBehind;
+
   private final int partition;
   private final long windowLengthMs;
   private OpenPartials partials;
 
   private long windowMs;
   private long untilMs = Long.MAX_VALUE;
+  private long untilOffset = Long.MAX_VALUE;
   private long heldAtMs = Long.MAX_VALUE;
   private long position;
   private CircularSample circularSample;
@@ -81,6 +85,7 @@ public final class PartitionCursor {
    */
   private boolean startWasProven;
 
+  private boolean isInScan;
   private long readToMs;
   private Searched searched = Searched.NOTHING;
   private long parkedUntilMs;
@@ -103,6 +108,15 @@ public final class PartitionCursor {
   void moveTo(Checkpoint at) {
     endSpan();
     startAt(at);
+  }
+
+  /** Forgets what it has read since it last reported. */
+  void startAgain() {
+    startAt(untilOffset == Long.MAX_VALUE || reported.offset() >= 0 ? reported : nextWindow());
+  }
+
+  private Checkpoint nextWindow() {
+    return Checkpoint.startOf(Math.min(windowEndMs(), untilMs));
   }
 
   private void startAt(Checkpoint at) {
@@ -161,12 +175,28 @@ public final class PartitionCursor {
    * log.
    */
   public long backlog() {
-    return isLocated() ? Math.max(0, growth.visibleEnd() - position) : 0;
+    boolean onlyKnowsItsRange = growth.visibleEnd() < 0 && untilOffset != Long.MAX_VALUE;
+    long end = onlyKnowsItsRange ? untilOffset : Math.min(growth.visibleEnd(), untilOffset);
+    return isLocated() ? Math.max(0, end - position) : 0;
+  }
+
+  /** Says whether the reader is working through a response that has batches for it. */
+  public void setInScan(boolean inScan) {
+    isInScan = inScan;
+  }
+
+  public boolean isInScan() {
+    return isInScan;
   }
 
   /** A number that changes when it reads, or hears that there is nothing to read. */
   public long progressMark() {
     return position + readToMs + (isLocated() && backlog() == 0 ? growth.heardMs() : 0);
+  }
+
+  /** When it asked the last question that the log has answered. */
+  public long heardMs() {
+    return growth.heardMs();
   }
 
   public double eventsPerSecond() {
@@ -260,7 +290,60 @@ public final class PartitionCursor {
         position = partials.read(this, batch, decodesAll);
       }
     }
-    return position == batch.nextOffset();
+    endRangeIfPassed();
+    return position == batch.nextOffset() && !isDone();
+  }
+
+  /** A borrowed range ends without closing its window, which is the lender's to do. */
+  private void endRangeIfPassed() {
+    if (position >= untilOffset && !isDone()) {
+      position = untilOffset;
+      partials.add(windowMs, span(false));
+      windowMs = untilMs;
+      beginSpan(true);
+    }
+  }
+
+  /** The offset at which it stops, if it has borrowed a range. */
+  long stopsAtOffset() {
+    return untilOffset;
+  }
+
+  /** Makes it read only as far as an offset that is known to be in its window. */
+  void stopAtOffset(long offset) {
+    untilOffset = offset;
+  }
+
+  /**
+   * Whether it could leave offsets to another reader. Where input may be lost it must see for
+   * itself.
+   */
+  boolean mayLend() {
+    return isLocated() && !isAtStart() && !suspectsLoss() && windowMs > deletedUntilMs;
+  }
+
+  /** Passes {@link #passable} offsets for another reader, and leaves a gap between its spans. */
+  LentRange lend(long offsets) {
+    LentRange range = endSpanAndLend(offsets, false);
+    position += offsets;
+    lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : EventBatch.UNKNOWN_EPOCH;
+    beginSpan(false);
+    leaveRange();
+    return range;
+  }
+
+  /** Leaves the rest of its window to another reader, and goes on from the next one's start. */
+  LentRange lendRest() {
+    LentRange range = endSpanAndLend(1 + (long) leftOfWindow(), true);
+    startAt(Checkpoint.startOf(windowEndMs()));
+    return range;
+  }
+
+  private LentRange endSpanAndLend(long offsets, boolean closes) {
+    partials.add(windowMs, span(false));
+    timeShare.holdBack();
+    var start = new Checkpoint(windowMs, position, false, windowMs, topicId, lastEpoch);
+    return new LentRange(partition, start, position + offsets, closes);
   }
 
   /** Moves on and leaves a gap between spans, which mergers count as missing. */
@@ -314,7 +397,10 @@ public final class PartitionCursor {
    *     rest.
    */
   public void searched(long ofWindowMs, long until, long visibleEnd, boolean isRecorded) {
-    searched = new Searched(ofWindowMs, until, until < visibleEnd, isRecorded);
+    searched =
+        until >= untilOffset
+            ? new Searched(ofWindowMs, untilOffset, true, true)
+            : new Searched(ofWindowMs, until, until < visibleEnd, isRecorded);
   }
 
   /** Whether its next batch shows that a false search has let it skip into a later window. */
@@ -374,6 +460,8 @@ public final class PartitionCursor {
     long heardMs = growth.heardMs();
     if (knowsWindowEnd() && position <= searched.until()) {
       return (double) (searched.until() - position);
+    } else if (untilOffset != Long.MAX_VALUE) {
+      return (double) (untilOffset - position);
     } else if (heardMs > windowEndMs()) {
       long fromMs = Math.max(windowMs, Math.min(readToMs, windowEndMs() - 1));
       return (double) backlog() * (double) (windowEndMs() - fromMs) / (double) (heardMs - fromMs);
@@ -466,6 +554,7 @@ public final class PartitionCursor {
   private void leaveRange() {
     lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : EventBatch.UNKNOWN_EPOCH;
     skippedTo = position;
+    endRangeIfPassed();
     if (knowsWindowEnd() && searched.isRecorded() && position == searched.until()) {
       close();
     }
@@ -495,6 +584,7 @@ public final class PartitionCursor {
     if (atStart) {
       beginSpan(true);
     }
+    endRangeIfPassed();
   }
 
   /**
@@ -509,8 +599,9 @@ public final class PartitionCursor {
     cutAt = keptTo;
     growth.forgetEnd();
     seenEnd.forget();
-    startAt(Checkpoint.startOf(windowMs));
     partials.add(windowMs, new OffsetSpan(partition, 0, 0, true, true, true));
+    // A borrowed range is gone for good, and the lender reads the window again.
+    startAt(untilOffset == Long.MAX_VALUE ? Checkpoint.startOf(windowMs) : nextWindow());
     partials.sendAll();
   }
 

@@ -22,11 +22,10 @@ import java.util.function.LongUnaryOperator;
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
  * I/O, so the same code runs on Kafka and in the simulator. One thread owns an instance.
  *
- * <p>It has three {@link CursorGroup}s. The <i>live</i> one has a cursor for each partition. When
+ * <p>It has four {@link CursorGroup}s. The <i>live</i> one has a cursor for each partition. When
  * such a cursor's window can no longer be on time, it joins the <i>late</i> cursor group, which
  * gets whatever time is spare, and a new live cursor starts at the present. So a backlog never
- * makes a live window late. The <i>rescue</i> cursor group finishes one window for readers that
- * have gone silent.
+ * makes a live window late. Two more {@linkplain HelpingCursors help other readers}.
  */
 public final class Reader {
 
@@ -100,10 +99,8 @@ public final class Reader {
    */
   private static final int MOST_SPANS_PAST = 50;
 
-  /** The first wait before a stuck window is read again. */
-  private static final long REREAD_AFTER_MS = 6000;
-
-  private static final long REREADING = Long.MAX_VALUE;
+  /** The most by which reservoirs outgrow their plan when the reader gains partitions. */
+  private static final double MOST_GROWTH = 2;
 
   private final Setup setup;
   private final DeadlineSchedule schedule;
@@ -111,7 +108,9 @@ public final class Reader {
   private final ScannerPool scanners;
   private final CursorGroup live;
   private final CursorGroup late;
-  private final CursorGroup rescue;
+  private final HelpingCursors helping;
+  private final BacklogLender lender;
+  private final RereadTimer rereads = new RereadTimer();
 
   private long settledBeforeMs;
 
@@ -126,13 +125,11 @@ public final class Reader {
   private long endMs = Long.MAX_VALUE;
   private long lateWindowMs;
   private long lateDueMs;
-  private long rescueBeganMs;
+  private Set<Integer> rescuedByAnyone = Set.of();
 
-  /** When to read the oldest unpublished window again; 0 if the wait has not begun. */
-  private long rereadAtMs;
-
-  /** It doubles with each reading, since mergers keep the partials of all of them. */
-  private long rereadWaitMs = REREAD_AFTER_MS;
+  // How many partitions it had when each of the last two plans came.
+  private int partitionsAtPlan;
+  private int partitionsAtPlanBefore;
 
   public Reader(Setup setup) {
     this.setup = setup;
@@ -141,7 +138,13 @@ public final class Reader {
     scanners = new ScannerPool(setup.scanning(), setup.decodableNow(), !setup.keepsOrder());
     live = cursorGroup(null, true);
     late = cursorGroup(windowMs -> lateDueMs, true);
-    rescue = cursorGroup(rescueTimes::dueMs, false);
+    helping =
+        new HelpingCursors(
+            rescueTimes,
+            setup.keepsOrder(),
+            cursorGroup(rescueTimes::dueMs, false),
+            cursorGroup(rescueTimes::dueMs, false));
+    lender = new BacklogLender(rescueTimes, live);
   }
 
   private CursorGroup cursorGroup(LongUnaryOperator fixedDueMs, boolean movesCheckpoints) {
@@ -155,9 +158,9 @@ public final class Reader {
             setup.outbox().send(output, isLast && movesCheckpoints ? checkpoints() : Map.of()));
   }
 
-  /** The live, rescue and late cursor groups, in that order. */
+  /** The live, rescue, late and borrowed cursor groups, in that order. */
   public List<CursorGroup> cursorGroups() {
-    return List.of(live, rescue, late);
+    return List.of(live, helping.rescue, late, helping.borrowed);
   }
 
   public List<PartitionCursor> liveCursors() {
@@ -174,7 +177,7 @@ public final class Reader {
     // is used whole or not at all, so the new partition must not share one with them.
     live.runAwaitingDrain();
     release(List.of(partition));
-    rereadAtMs = 0;
+    rereads.startWaitAgain();
     firstOwedMs = Math.min(firstOwedMs, checkpoint.owedFromMs());
     live.add(liveCursor(partition, checkpoint));
     if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
@@ -197,7 +200,7 @@ public final class Reader {
     late.sendAll();
     Map<Integer, Checkpoint> next = checkpoints();
     next.keySet().retainAll(partitions);
-    rereadAtMs = 0;
+    rereads.startWaitAgain();
     live.remove(cursor -> partitions.contains(cursor.partition()));
     late.remove(cursor -> partitions.contains(cursor.partition()));
     return next;
@@ -231,8 +234,9 @@ public final class Reader {
   public void follow(SampleAllocation allocation, long newSettledBeforeMs) {
     scanners.allocation = allocation;
     if (newSettledBeforeMs != settledBeforeMs) {
-      rereadAtMs = 0;
-      rereadWaitMs = REREAD_AFTER_MS;
+      rereads.reset();
+      partitionsAtPlanBefore = partitionsAtPlan;
+      partitionsAtPlan = live.cursors().size();
     }
     settledBeforeMs = newSettledBeforeMs;
   }
@@ -271,59 +275,88 @@ public final class Reader {
    * @param unfinished the partitions that any node is to rescue. It drops the others.
    */
   public void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished, long nowMs) {
-    rescue.remove(cursor -> !unfinished.contains(cursor.partition()));
-    tasks.forEach(
-        (partition, from) -> {
-          long endMs = schedule.endMs(from.windowMs());
-          boolean hasIt =
-              rescue.cursors().stream()
-                  .anyMatch(c -> c.partition() == partition && c.stopsAtMs() == endMs);
-          if (!hasIt && !isOver(from.windowMs(), nowMs)) {
-            PartitionCursor cursor = cursor(partition, from);
-            cursor.stopAt(endMs);
-            rescue.add(cursor);
-            rescueBeganMs = nowMs;
-          }
-        });
+    rescuedByAnyone = unfinished;
+    helping.expire(settledBeforeMs, nowMs);
+    helping.rescue(tasks, unfinished, nowMs);
   }
 
-  private boolean isOver(long windowMs, long nowMs) {
-    return windowMs < settledBeforeMs
-        || (!setup.keepsOrder() && nowMs >= schedule.cutoffMs(windowMs));
+  /**
+   * Takes on ranges that other readers have lent, and drops those that are not among them.
+   *
+   * @param clusterHasRoom whether it may lend in turn
+   */
+  public void borrow(List<LentRange> ranges, boolean clusterHasRoom, long nowMs) {
+    helping.borrow(ranges, nowMs);
+    List.of(live, helping.rescue, helping.borrowed)
+        .forEach(group -> group.shedder().clusterHasRoom(clusterHasRoom));
+  }
+
+  /**
+   * The ranges that it has lent since the last call. Nobody may be told of them until all that it
+   * has sent is saved.
+   */
+  public List<LentRange> takeLent() {
+    return lender.takeLent();
+  }
+
+  /** The same for what is left of each borrowed range of which it has sent more. */
+  public List<LentRange> takeBorrowedProgress() {
+    return helping.takeProgress();
+  }
+
+  /** What it has to read, and how fast it can with so much of a core. */
+  public ReaderLoad workload(double cpus) {
+    ThroughputEstimator throughput = scanners.throughput;
+    return new ReaderLoad(
+        cpus,
+        throughput.hasMeasured() ? live.shedder().bestSpeed(tickedMs) : 0,
+        live.eventsPerSecond() / 1e3,
+        (double) backlog() + helping.left(),
+        lender.isStarved() || helping.isStarved() ? 1 : 0);
+  }
+
+  private long backlog() {
+    return live.cursors().stream().mapToLong(PartitionCursor::backlog).sum();
   }
 
   /**
    * Chooses each cursor group's {@linkplain CursorGroup#ready ready} cursors. A reader finishes its
-   * own part of a window before it rescues another's, and that before it begins the next window.
+   * own part of a window before it helps with another's, and that before it begins the next window.
    */
   public void schedule(long nowMs) {
     holdBacklog();
     double roundMs = (double) schedule.roundMs();
-    long rescuedMs =
-        rescue.cursors().stream()
-            .filter(cursor -> !cursor.isDone())
-            .mapToLong(PartitionCursor::windowMs)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    boolean isOwnFirst =
-        rescuedMs != Long.MAX_VALUE
-            && nowMs < rescueTimes.ownFirstUntilMs(rescuedMs)
-            && live.cursors().stream().anyMatch(c -> c.windowMs() == rescuedMs && c.backlog() > 0);
-    rescueBeganMs = isOwnFirst ? nowMs : rescueBeganMs;
-    boolean isRescueStuck = nowMs - Math.max(rescueBeganMs, rescue.deliveredMs()) > 2 * roundMs;
-    rescue.choose(cursor -> !isOwnFirst, roundMs / 4, nowMs);
+    long helpedMs = helping.windowMs(nowMs);
+    helping.choose(helpedMs != Long.MAX_VALUE && isOwnFirst(helpedMs, nowMs), nowMs);
+    boolean isHelpStuck = helping.isStuck(nowMs);
     boolean hasBegun = nowMs >= beginMs;
     live.choose(
-        c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck) && !givesWay(c, nowMs),
+        c -> hasBegun && (c.windowMs() <= helpedMs || isHelpStuck) && !givesWay(c, nowMs),
         roundMs,
         nowMs);
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     long trickleMs = isHurried(lateWindowMs, nowMs) ? HURRIED_TRICKLE_MS : LATE_TRICKLE_MS;
     boolean isLatesTurn =
-        rescuedMs == Long.MAX_VALUE && (isSpare || nowMs - late.deliveredMs() > trickleMs);
+        (helpedMs == Long.MAX_VALUE || nowMs < schedule.endMs(helpedMs))
+            && (isSpare || nowMs - late.deliveredMs() > trickleMs);
     late.choose(c -> isLatesTurn, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
+  }
+
+  /** While a window is open, a reader helps only in its spare time. */
+  private boolean isOwnFirst(long helpedMs, long nowMs) {
+    if (nowMs >= rescueTimes.ownFirstUntilMs(helpedMs)) {
+      return false;
+    }
+    long excess = 0;
+    for (PartitionCursor cursor : live.cursors()) {
+      if (cursor.windowMs() <= helpedMs && cursor.windowEndMs() <= nowMs && cursor.backlog() > 0) {
+        return true;
+      }
+      excess += cursor.backlog() - live.quota(cursor);
+    }
+    return nowMs < schedule.endMs(helpedMs) && (excess > 0 || live.isSkipping(nowMs));
   }
 
   /** One batch or one proof can close any number of empty windows, so each cursor has the limit. */
@@ -404,6 +437,7 @@ public final class Reader {
   public boolean mayReadPast(PartitionCursor cursor, long nowMs) {
     return !setup.keepsOrder()
         && !cursor.suspectsLoss()
+        && !helping.borrowed.owns(cursor)
         && !live.isSkipping(nowMs)
         && nowMs >= cursor.windowEndMs() + schedule.readerLagMs()
         && nowMs < schedule.cutoffMs(cursor.windowMs());
@@ -445,6 +479,8 @@ public final class Reader {
   public void tick(long nowMs, double busyShare) {
     if (tickedMs != 0 && nowMs > tickedMs) {
       scanners.throughput.tick((double) (nowMs - tickedMs), busyShare);
+      helping.watchForStarving(busyShare, nowMs - tickedMs);
+      lender.watchForStarving(busyShare, nowMs - tickedMs, nowMs);
     }
     tickedMs = nowMs;
     double windowMs = (double) schedule.windowLengthMs();
@@ -458,8 +494,18 @@ public final class Reader {
     } else {
       rereadIfStuckAtTheEnd(nowMs);
     }
-    rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowLengthMs(), nowMs));
-    cursorGroups().forEach(cursorGroup -> cursorGroup.tick(nowMs));
+    double growth = (double) live.cursors().size() / Math.max(1, partitionsAtPlanBefore);
+    scanners.growth =
+        partitionsAtPlanBefore > 0 && live.shedder().hasHelp() ? Math.min(MOST_GROWTH, growth) : 1;
+    helping.expire(settledBeforeMs, nowMs);
+    lender.tick(rescuedByAnyone, nowMs);
+    boolean isOpen = helping.windowMs(nowMs) > nowMs - schedule.windowLengthMs();
+    double ownPerMs = isOpen ? live.eventsPerSecond() / 1e3 : 0;
+    live.tick(isOpen && !helping.isIdle() ? helping.neededPerMs(nowMs) : 0, nowMs);
+    helping.rescue.shedder().mayDecodeAll(live.decodesAll() || live.cursors().isEmpty());
+    helping.rescue.tick(ownPerMs, nowMs);
+    late.tick(0, nowMs);
+    helping.borrowed.tick(ownPerMs, nowMs);
   }
 
   /**
@@ -469,19 +515,14 @@ public final class Reader {
    * window.
    */
   private void rereadIfStuck(long nowMs) {
-    if (settledBeforeMs == 0
-        || live.cursors().stream().anyMatch(cursor -> cursor.windowMs() <= settledBeforeMs)) {
-      rereadAtMs = 0;
-    } else if (rereadAtMs == 0) {
-      rereadAtMs = nowMs + rereadWaitMs;
-    } else if (rereadAtMs == REREADING) {
-      rereadAtMs = rescue.cursors().stream().allMatch(PartitionCursor::isDone) ? 0 : REREADING;
-    } else if (nowMs >= rereadAtMs) {
-      rereadAtMs = REREADING;
-      rereadWaitMs *= 2;
+    boolean isStuck =
+        settledBeforeMs != 0
+            && live.cursors().stream().allMatch(cursor -> cursor.windowMs() > settledBeforeMs)
+            && helping.rescue.cursors().stream().allMatch(PartitionCursor::isDone);
+    if (rereads.isDue(isStuck, 0, nowMs)) {
       Map<Integer, Checkpoint> all = new TreeMap<>();
       partitions().forEach(partition -> all.put(partition, Checkpoint.startOf(settledBeforeMs)));
-      rescue.remove(cursor -> true);
+      helping.rescue.remove(cursor -> true);
       rescue(all, all.keySet(), nowMs);
     }
   }
@@ -492,16 +533,12 @@ public final class Reader {
    * first leaves other mergers the time to give up.
    */
   private void rereadIfStuckAtTheEnd(long nowMs) {
-    if (nowMs < endMs
-        || settledBeforeMs == 0
-        || settledBeforeMs >= endMs
-        || !late.cursors().isEmpty()) {
-      rereadAtMs = 0;
-    } else if (rereadAtMs == 0) {
-      rereadAtMs = nowMs + schedule.deadlineMs() + 2 * Merger.PATIENCE_MS + rereadWaitMs;
-    } else if (nowMs >= rereadAtMs) {
-      rereadAtMs = 0;
-      rereadWaitMs *= 2;
+    boolean isStuck =
+        nowMs >= endMs
+            && settledBeforeMs != 0
+            && settledBeforeMs < endMs
+            && late.cursors().isEmpty();
+    if (rereads.isDue(isStuck, schedule.deadlineMs() + 2 * Merger.PATIENCE_MS, nowMs)) {
       for (int partition : partitions()) {
         leaveForLater(
             cursor(partition, Checkpoint.startOf(settledBeforeMs)),
@@ -561,7 +598,7 @@ public final class Reader {
         live.isSkipping(tickedMs),
         !late.cursors().isEmpty(),
         live.eventsPerSecond(),
-        live.cursors().stream().mapToLong(PartitionCursor::backlog).sum(),
+        backlog(),
         1e6 / throughput.eventsPerMs(true),
         1e6 / throughput.eventsPerMs(false));
   }

@@ -52,6 +52,12 @@ final class ScannerPool implements SampleAllocation {
    */
   double keptShare = 1;
 
+  /**
+   * How many times as many partitions it reads as in the window that the plan was made from. With
+   * spread keys, its reservoirs must then hold that much more of each stratum's sample.
+   */
+  double growth = 1;
+
   /** Whether the latest partial has reservoirs that may be far too large. */
   boolean sizedWithoutPlan;
 
@@ -98,6 +104,8 @@ final class ScannerPool implements SampleAllocation {
       reservoir.resize(
           (float) Math.max(LEAST_OF_A_GUESS * guess, Math.min(guess, affordable)),
           reservoir.meanSize());
+    } else if (growth > 1 && !allocation.areKeysHashed()) {
+      reservoir.resize((float) (growth * reservoir.capacity()), reservoir.meanSize());
     }
   }
 

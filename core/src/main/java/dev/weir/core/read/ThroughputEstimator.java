@@ -81,6 +81,7 @@ final class ThroughputEstimator {
   private long events;
   private long decoded;
   private long sampled;
+  private long decodedOfSampled;
   private double decodedTimesLevel;
 
   void count(int eventsRead, long eventsDecoded) {
@@ -96,6 +97,7 @@ final class ThroughputEstimator {
   void countSampled(int eventsRead, long eventsDecoded, double level) {
     count(eventsRead, eventsDecoded);
     sampled += eventsRead;
+    decodedOfSampled += eventsDecoded;
     decodedTimesLevel += (double) eventsDecoded * level;
   }
 
@@ -132,11 +134,12 @@ final class ThroughputEstimator {
       recentlyDecoded.add(share, (double) events, countedMs);
       if (sampled > 0) {
         reservoirCapacity.add(decodedTimesLevel / (double) sampled, (double) sampled, countedMs);
-        decodedNow.add(share, (double) events, countedMs);
-        decodedUsually.add(share, (double) events, countedMs);
+        double ofSampled = (double) decodedOfSampled / (double) sampled;
+        decodedNow.add(ofSampled, (double) sampled, countedMs);
+        decodedUsually.add(ofSampled, (double) sampled, countedMs);
       }
     }
-    events = decoded = sampled = 0;
+    events = decoded = sampled = decodedOfSampled = 0;
     decodedTimesLevel = 0;
   }
 
@@ -164,14 +167,28 @@ final class ThroughputEstimator {
    * @param elapsedShare how much of the window has been read
    */
   double lastingEventsPerMs(boolean decodesAll, double elapsedShare) {
+    return lastingSpeedAt(lastingShareDecoded(decodesAll, elapsedShare));
+  }
+
+  /** The same if it decodes a given share of the events. */
+  double lastingSpeedAt(double share) {
+    // A close or a collection slows the last half second, and says little of the seconds to come.
+    return Math.max(speedAt(share), speedAt(share, steadyEventMs, steadilyDecoded));
+  }
+
+  /** The share of the events that it can expect to decode over the rest of a window. */
+  double lastingShareDecoded(boolean decodesAll, double elapsedShare) {
     double falling =
         decodedNow.value
             * (elapsedShare < 1
                 ? elapsedShare * StrictMath.log(elapsedShare) / (elapsedShare - 1)
                 : 1);
-    double share = decodesAll ? 1 : Math.min(falling, decodedUsually.value);
-    // A close or a collection slows the last half second, and says little of the seconds to come.
-    return Math.max(speedAt(share), speedAt(share, steadyEventMs, steadilyDecoded));
+    return decodesAll ? 1 : Math.min(falling, decodedUsually.value);
+  }
+
+  /** Whether its speed is more than a guess. */
+  boolean hasMeasured() {
+    return recentEventMs.weight > 0;
   }
 
   /** How many decodes it has time for, beside scanning so many events. It may be negative. */

@@ -4,12 +4,12 @@ import dev.weir.core.job.RescueSchedule;
 
 /**
  * Says when a node reports its {@link ReadProgress}: in every round while a window may need a
- * rescue, and otherwise once a second, so that a rescuer has little to read again. One thread owns
- * an instance.
+ * rescue or the node is {@linkplain NodeLoans#reportsEveryRound busy}, and otherwise once a second,
+ * so that a rescuer has little to read again. One thread owns an instance.
  */
 public final class ProgressReportTimer {
 
-  private static final long PERIOD_MS = 1000;
+  static final long PERIOD_MS = 1000;
 
   /** Readers save their partials just after each whole second. */
   private static final long PHASE_MS = 300;
@@ -26,12 +26,14 @@ public final class ProgressReportTimer {
    *
    * @param settledBeforeMs every shard has published the windows that start before this
    */
-  public long nextMs(long nowMs, long settledBeforeMs) {
+  public long nextMs(long nowMs, long settledBeforeMs, boolean everyRound) {
     long lastMs = Math.min(reportedMs, nowMs);
     long window = Math.max(times.window(nowMs), settledBeforeMs);
     long nextRoundMs = lastMs - lastMs % times.roundMs() + times.roundMs();
     long nextPeriodMs = lastMs - Math.floorMod(lastMs - PHASE_MS, PERIOD_MS) + PERIOD_MS;
-    return Math.min(nextPeriodMs, Math.max(nextRoundMs, times.watchFromMs(window)));
+    return everyRound
+        ? nextRoundMs
+        : Math.min(nextPeriodMs, Math.max(nextRoundMs, times.watchFromMs(window)));
   }
 
   public void reported(long nowMs) {

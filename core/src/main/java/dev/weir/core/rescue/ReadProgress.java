@@ -3,8 +3,11 @@ package dev.weir.core.rescue;
 import static java.util.Objects.requireNonNull;
 
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.LentRange;
+import dev.weir.core.read.ReaderLoad;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,14 +18,40 @@ import java.util.TreeMap;
  * @param cpus what it offers for rescuing others; 0 if it must not be asked
  * @param checkpoints for each of its partitions, the last one that is saved
  */
-public record ReadProgress(String node, double cpus, Map<Integer, Checkpoint> checkpoints) {
+public record ReadProgress(
+    String node, double cpus, Map<Integer, Checkpoint> checkpoints, Loans loans) {
 
   private static final int VERSION = 1;
+
+  /**
+   * The node's part in sharing backlogs. It follows the rest of the record, from format 4 on.
+   *
+   * @param reportsEveryRound whether it will from now on, and not only near a close
+   * @param lent the ranges that it has lent, and that no plan has named yet
+   * @param borrowed what is left of those that it reads
+   */
+  public record Loans(
+      ReaderLoad workload,
+      boolean reportsEveryRound,
+      List<LentRange> lent,
+      List<LentRange> borrowed) {
+    public static final Loans NONE = new Loans(ReaderLoad.NONE, false, List.of(), List.of());
+  }
+
+  /** Of a node that neither lends nor borrows. */
+  public ReadProgress(String node, double cpus, Map<Integer, Checkpoint> checkpoints) {
+    this(node, cpus, checkpoints, Loans.NONE);
+  }
 
   public byte[] toBytes() {
     WireWriter out =
         new WireWriter().number(VERSION).text(node).real(cpus).number(checkpoints.size());
     checkpoints.forEach((partition, at) -> out.number(partition).text(at.toText()));
+    if (!loans.equals(Loans.NONE)) {
+      loans.workload().write(out);
+      out.flag(loans.reportsEveryRound());
+      out.list(loans.lent(), LentRange::write).list(loans.borrowed(), LentRange::write);
+    }
     return out.seal();
   }
 
@@ -32,7 +61,14 @@ public record ReadProgress(String node, double cpus, Map<Integer, Checkpoint> ch
   }
 
   private static ReadProgress read(WireReader in) {
-    return new ReadProgress(requireNonNull(in.text()), in.real(), checkpoints(in));
+    return new ReadProgress(requireNonNull(in.text()), in.real(), checkpoints(in), loans(in));
+  }
+
+  private static Loans loans(WireReader in) {
+    return in.hasMore()
+        ? new Loans(
+            ReaderLoad.read(in), in.flag(), in.list(LentRange::read), in.list(LentRange::read))
+        : Loans.NONE;
   }
 
   private static Map<Integer, Checkpoint> checkpoints(WireReader in) {

@@ -3,19 +3,23 @@ package dev.weir.core.rescue;
 import static java.util.Objects.requireNonNull;
 
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.LentRange;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Who rescues which partitions of one window. It replaces every earlier plan.
+ * Who rescues which partitions of one window, and who reads which lent ranges. It replaces every
+ * earlier plan.
  *
  * @param madeMs the log's time of the report that led to it
  * @param tasks by partition
+ * @param hasRoom whether all readers together can read everything, so that one may lend
  */
-public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
+public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom, List<Loan> loans) {
 
   private static final int VERSION = 1;
 
@@ -26,6 +30,14 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
 
   /** A node is to read a partition from a checkpoint to the end of that checkpoint's window. */
   public record Task(String node, Checkpoint from) {}
+
+  /** A node is to read what is left of a range. Loans follow the tasks, from format 4 on. */
+  public record Loan(String node, LentRange range) {}
+
+  /** One under which nothing is lent. */
+  public RescuePlan(long madeMs, Map<Integer, Task> tasks) {
+    this(madeMs, tasks, false, List.of());
+  }
 
   /** Two planners write each plan, and one may be behind the other. */
   public boolean replaces(RescuePlan last) {
@@ -48,13 +60,27 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks) {
     WireWriter out = new WireWriter().number(VERSION).number(madeMs).number(tasks.size());
     tasks.forEach(
         (partition, task) -> out.number(partition).text(task.node()).text(task.from().toText()));
+    if (hasRoom || !loans.isEmpty()) {
+      out.flag(hasRoom).list(loans, (loan, to) -> loan.range().write(to.text(loan.node())));
+    }
     return out.seal();
   }
 
   /** Empty if it is corrupt, or of another version. */
   public static Optional<RescuePlan> parse(byte[] bytes) {
-    return WireReader.parse(
-        bytes, in -> in.number() == VERSION ? new RescuePlan(in.number(), tasks(in)) : null);
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+  }
+
+  private static RescuePlan read(WireReader in) {
+    long madeMs = in.number();
+    Map<Integer, Task> tasks = tasks(in);
+    return in.hasMore()
+        ? new RescuePlan(madeMs, tasks, in.flag(), in.list(RescuePlan::loan))
+        : new RescuePlan(madeMs, tasks);
+  }
+
+  private static Loan loan(WireReader in) {
+    return new Loan(requireNonNull(in.text()), LentRange.read(in));
   }
 
   private static Map<Integer, Task> tasks(WireReader in) {

@@ -168,6 +168,11 @@ public final class WireReader {
     return read;
   }
 
+  /** Whether a sealed message has anything more before its checksum. */
+  public boolean hasMore() {
+    return remaining() > Integer.BYTES;
+  }
+
   public int remaining() {
     return bytes.length - position;
   }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RescuePlannerTest {
 
@@ -78,9 +77,6 @@ class RescuePlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-30, nobody helps a node that stalls just before a close",
-      withExceptions = AssertionError.class)
   void aNewOwnerThatHasNotBegunByTheCloseIsHelped() {
     standStillFrom(-400, node("new", Checkpoint.startOf(window(0)), 0));
 
@@ -104,7 +100,7 @@ class RescuePlannerTest {
   }
 
   private void standStillFrom(long fromMs, ReadProgress node) {
-    var stalls = new StallWatch();
+    var stalls = new StallWatch(new RescueSchedule(Toy.COMPILED.job()));
     for (long ms = fromMs; ms < 1300; ms += 100) {
       ReadProgress sent = stalls.withoutStalled(node, Map.of(), CLOSE_MS + ms);
       rounds(ms, ms + 100, sent, node("other", READING, 1));

@@ -2,6 +2,8 @@ package dev.weir.core.rescue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.Toy;
+import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -10,7 +12,7 @@ class StallWatchTest {
   private static final Checkpoint AT = Checkpoint.startOf(0);
   private static final ReadProgress BOTH = new ReadProgress("a", 1, Map.of(0, AT, 1, AT));
 
-  private final StallWatch stalls = new StallWatch();
+  private final StallWatch stalls = new StallWatch(new RescueSchedule(Toy.COMPILED.job()));
 
   @Test
   void aPartitionThatStandsStillForTwoSecondsIsLeftOutUntilItMoves() {

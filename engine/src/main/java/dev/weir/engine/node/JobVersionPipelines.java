@@ -83,6 +83,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
     DECODED(pipeline -> ofReaders(pipeline, Reader.Stats::decoded)),
     STRAGGLERS(pipeline -> ofReaders(pipeline, Reader.Stats::stragglers)),
     RESCUES(pipeline -> pipeline.readerThreads().rescues()),
+    OFFSETS_LENT(pipeline -> pipeline.readerThreads().offsetsLent()),
     ASSIGNMENTS(pipeline -> pipeline.membership().assignments());
 
     @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.

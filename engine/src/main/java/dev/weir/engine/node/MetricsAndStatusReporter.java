@@ -84,6 +84,8 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         "Events stamped inside a window that was proven closed: a broker's clock went back",
         Total.STRAGGLERS);
     counter("weir.rescues", "Partitions sampled for a silent reader at a close", Total.RESCUES);
+    counter(
+        "weir.events.lent", "Events left for another reader thread to read", Total.OFFSETS_LENT);
     counter("weir.rebalances", "Assignments received", Total.ASSIGNMENTS);
     gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
     gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());

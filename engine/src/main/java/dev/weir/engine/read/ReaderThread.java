@@ -9,8 +9,10 @@ import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.LentRange;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.read.ReaderLoad;
 import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.InputConnection;
@@ -21,11 +23,13 @@ import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
 import dev.weir.query.Decoders;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -50,6 +54,8 @@ final class ReaderThread implements WorkerThread.Task {
    * @param publishes whether a merger on this node publishes results
    * @param room how many strata a partial may hold
    * @param onSaved hears of checkpoints that may be committed
+   * @param onLoansSaved hears of ranges that have been lent, and of what is left of borrowed ones
+   * @param onBusy hears when a reader thread becomes {@linkplain ReaderLoad#isBusy busy}
    */
   record Shared(
       ReaderCpuBudget cpu,
@@ -58,7 +64,16 @@ final class ReaderThread implements WorkerThread.Task {
       BooleanSupplier publishes,
       int room,
       Consumer<Map<Integer, Checkpoint>> onSaved,
+      BiConsumer<List<LentRange>, List<LentRange>> onLoansSaved,
+      Runnable onBusy,
       long outboxBytes) {}
+
+  /** What a reader thread is to read for others, and whether it may lend. */
+  record Help(
+      Map<Integer, Checkpoint> rescues,
+      Set<Integer> rescuedByAnyone,
+      List<LentRange> ranges,
+      boolean clusterHasRoom) {}
 
   private final Shared shared;
   private final LogClock clock;
@@ -74,6 +89,9 @@ final class ReaderThread implements WorkerThread.Task {
   private volatile Reader.Stats stats;
   private volatile Map<Integer, Double> demand = Map.of();
   private volatile Map<Integer, Long> marks = Map.of();
+  private volatile Map<Integer, Long> answers = Map.of();
+  private volatile ReaderLoad workload = ReaderLoad.NONE;
+  private volatile Help help;
   private long tickedMs;
 
   ReaderThread(NodeContext context, Shared shared) {
@@ -137,9 +155,20 @@ final class ReaderThread implements WorkerThread.Task {
             reader.releaseSoon(partitions, next -> outbox.whenSaved(() -> successor.accept(next))));
   }
 
-  /** See {@link Reader#rescue}. */
-  void rescue(Map<Integer, Checkpoint> tasks, Set<Integer> unfinished) {
-    order(() -> reader.rescue(tasks, unfinished, clock.nowMs()));
+  /** See {@link Reader#rescue} and {@link Reader#borrow}. */
+  void help(Help wanted) {
+    if (!wanted.equals(help)) {
+      help = wanted;
+      order(
+          () -> {
+            reader.rescue(wanted.rescues(), wanted.rescuedByAnyone(), clock.nowMs());
+            reader.borrow(wanted.ranges(), wanted.clusterHasRoom(), clock.nowMs());
+          });
+    }
+  }
+
+  ReaderLoad workload() {
+    return workload;
   }
 
   private void order(Runnable work) {
@@ -155,6 +184,11 @@ final class ReaderThread implements WorkerThread.Task {
   /** See {@link StallWatch#marksOf}. */
   Map<Integer, Long> marks() {
     return marks;
+  }
+
+  /** See {@link StallWatch#answersOf}. */
+  Map<Integer, Long> answers() {
+    return answers;
   }
 
   Reader.Stats stats() {
@@ -233,17 +267,33 @@ final class ReaderThread implements WorkerThread.Task {
     double busyShare = meter.lap(shared.readerThreads().getAsInt());
     tickedMs = clock.nowMs();
     marks = StallWatch.marksOf(reader, tickedMs);
+    answers = StallWatch.answersOf(reader, tickedMs);
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.endAt(endMs.getAsLong());
     reader.shareCoreWithPublisher(
         shared.cpu().readersWouldStarveMerger() && shared.publishes().getAsBoolean());
     reader.tick(tickedMs, busyShare);
+    tellOfLoans();
     stats = reader.stats();
     demand =
         reader.liveCursors().stream()
             .collect(toMap(PartitionCursor::partition, ReaderThread::demandOf));
     LOG.debug("{} {}", tickedMs, stats);
+  }
+
+  private void tellOfLoans() {
+    boolean wasBusy = workload.isBusy();
+    workload =
+        reader.workload(Math.min(1, shared.cpu().cpus() / shared.readerThreads().getAsInt()));
+    if (workload.isBusy() && !wasBusy) {
+      shared.onBusy().run();
+    }
+    List<LentRange> lent = reader.takeLent();
+    List<LentRange> progress = reader.takeBorrowedProgress();
+    if (!lent.isEmpty() || !progress.isEmpty()) {
+      outbox.whenSaved(() -> shared.onLoansSaved().accept(lent, progress));
+    }
   }
 
   private static double demandOf(PartitionCursor cursor) {

@@ -2,9 +2,14 @@ package dev.weir.engine.read;
 
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.ThreadBalancer;
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.LentRange;
 import dev.weir.core.read.Reader;
+import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.rescue.NodeLoans;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
 import dev.weir.core.rescue.StallWatch;
@@ -51,13 +56,14 @@ public final class ReaderThreads implements AutoCloseable {
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
   private final Map<Integer, Checkpoint> saved = new HashMap<>();
 
-  /** For each partition being rescued, the number that chooses its reader thread. */
-  private final Map<Integer, Integer> rescuerOf = new HashMap<>();
-
-  private Map<Integer, Checkpoint> rescuing = Map.of();
+  private final HelpByThread help;
+  private final NodeLoans loans;
+  private final StallWatch stalls;
+  private RescuePlan plan = RescuePlan.NONE;
   private long rescues;
+  private long offsetsLent;
+  private volatile Runnable onNews = () -> {};
 
-  private final StallWatch stalls = new StallWatch();
   private final ThreadBalancer balance = new ThreadBalancer();
   private final Map<Integer, Object> moving = new HashMap<>();
   private final Map<Integer, Checkpoint> handedOver = new HashMap<>();
@@ -77,9 +83,21 @@ public final class ReaderThreads implements AutoCloseable {
     mostReaderThreads = readerThreadsFor(cpu.cpus());
     long outboxBytes = context.heapFor(HeapShare.READERS_OUTBOXES) / mostReaderThreads;
     int room = roomFor(context, mostReaderThreads);
+    var times = new RescueSchedule(context.compiled().job());
+    help = new HelpByThread(times);
+    loans = new NodeLoans(context.node(), times);
+    stalls = new StallWatch(times);
     shared =
         new ReaderThread.Shared(
-            cpu, () -> readerThreadsInUse, plans, publishes, room, this::reached, outboxBytes);
+            cpu,
+            () -> readerThreadsInUse,
+            plans,
+            publishes,
+            room,
+            this::reached,
+            this::loansSaved,
+            () -> onNews.run(),
+            outboxBytes);
   }
 
   private static int readerThreadsFor(double cpus) {
@@ -132,8 +150,48 @@ public final class ReaderThreads implements AutoCloseable {
     }
     Map<Integer, Long> marks = new HashMap<>();
     readerThreads.forEach(each -> marks.putAll(each.marks()));
-    var all = new ReadProgress(context.node(), rescueCpus(), saved());
-    return stalls.withoutStalled(all, marks, context.clock().nowMs());
+    Map<Integer, Long> answers = new HashMap<>();
+    readerThreads.forEach(each -> answers.putAll(each.answers()));
+    stalls.answered(answers);
+    long nowMs = context.clock().nowMs();
+    ReadProgress.Loans ownLoans =
+        FormatFeature.LENT_RANGES.isIn(context.manifest().format())
+            ? loans.report(ReaderLoad.total(workloads()), nowMs)
+            : ReadProgress.Loans.NONE;
+    divideHelp();
+    var all = new ReadProgress(context.node(), rescueCpus(), saved(), ownLoans);
+    return stalls.withoutStalled(all, marks, nowMs);
+  }
+
+  /** See {@link NodeLoans#reportsEveryRound}. A node is busy if one of its threads is. */
+  public synchronized boolean reportsEveryRound() {
+    return workloads().stream().anyMatch(loans::reportsEveryRound);
+  }
+
+  /** Has something run whenever {@link #reportsEveryRound} may have become true. */
+  public void onNews(Runnable listener) {
+    onNews = listener;
+  }
+
+  /** Of each thread that it may use, whether or not that has been started. */
+  private List<ReaderLoad> workloads() {
+    List<ReaderLoad> all = new ArrayList<>(inUse().stream().map(ReaderThread::workload).toList());
+    double cpusEach = Math.min(1, shared.cpu().cpus() / readerThreadsWanted());
+    while (all.size() < readerThreadsWanted()) {
+      all.add(ReaderLoad.idle(cpusEach));
+    }
+    return all;
+  }
+
+  private synchronized void loansSaved(List<LentRange> lent, List<LentRange> progress) {
+    loans.saved(lent, progress);
+    offsetsLent += lent.stream().mapToLong(LentRange::offsets).sum();
+    onNews.run();
+  }
+
+  /** How many offsets it has left for other reader threads to read. */
+  public synchronized long offsetsLent() {
+    return offsetsLent;
   }
 
   /** The last saved checkpoint of each of its partitions. */
@@ -150,23 +208,33 @@ public final class ReaderThreads implements AutoCloseable {
     return Math.min(readerThreads.size(), shared.cpu().cpus());
   }
 
-  /** Divides the node's part of a rescue plan between its reader threads. */
-  public synchronized void rescue(RescuePlan plan) {
+  /** Takes on the node's part of a plan. */
+  public synchronized void follow(RescuePlan newPlan) {
+    plan = newPlan;
+    loans.follow(plan);
+    divideHelp();
+    onNews.run();
+  }
+
+  private void divideHelp() {
     Map<Integer, Checkpoint> own = plan.tasksOf(context.node());
-    rescuerOf.keySet().retainAll(plan.tasks().keySet());
-    long fresh =
-        own.entrySet().stream().filter(task -> !rescuing.entrySet().contains(task)).count();
-    rescuing = own;
+    long fresh = help.divide(own, loans.borrowed(), workloads(), context.clock().nowMs());
     rescues += fresh;
     if (fresh > 0) {
       LOG.info("Rescuing partitions {}, whose readers are silent or stalled", own.keySet());
     }
-    List<ReaderThread> used = inUse();
-    own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));
-    for (ReaderThread readerThread : readerThreads) {
-      Map<Integer, Checkpoint> its = new TreeMap<>(own);
-      its.keySet().removeIf(p -> used.get(rescuerOf.get(p) % used.size()) != readerThread);
-      readerThread.rescue(its, plan.tasks().keySet());
+    while (!readerThreads.isEmpty() && readerThreads.size() < help.threadsNeeded()) {
+      addReaderThread();
+    }
+    for (int i = 0; i < readerThreads.size(); i++) {
+      readerThreads
+          .get(i)
+          .help(
+              new ReaderThread.Help(
+                  help.rescuesOf(i),
+                  plan.tasks().keySet(),
+                  help.rangesOf(i),
+                  loans.clusterHasRoom()));
     }
   }
 

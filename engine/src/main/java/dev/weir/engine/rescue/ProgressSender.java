@@ -9,6 +9,7 @@ import dev.weir.engine.read.ReaderThreads;
 import dev.weir.kafka.TopicNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -39,8 +40,11 @@ public final class ProgressSender implements WorkerThread.Task {
 
   @Override
   public void step() {
+    Thread thread = Thread.currentThread();
+    readerThreads.onNews(() -> LockSupport.unpark(thread));
     long nowMs = context.clock().nowMs();
-    long nextMs = reporter.nextMs(nowMs, plans.get().settledBeforeMs());
+    long nextMs =
+        reporter.nextMs(nowMs, plans.get().settledBeforeMs(), readerThreads.reportsEveryRound());
     if (nowMs < nextMs) {
       WorkerThread.rest(nextMs - nowMs);
       return;

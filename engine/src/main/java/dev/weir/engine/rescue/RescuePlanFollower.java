@@ -8,7 +8,7 @@ import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.follow.TopicFollower;
 import org.apache.kafka.common.TopicPartition;
 
-/** Hands each new rescue plan to a node's reader threads. Without faults there are none. */
+/** Hands each new rescue plan to a node's reader threads. */
 public final class RescuePlanFollower implements AutoCloseable {
   private final ReaderThreads readerThreads;
   private final TopicFollower.Following following;
@@ -27,7 +27,7 @@ public final class RescuePlanFollower implements AutoCloseable {
   private void follow(RescuePlan plan) {
     if (plan.replaces(followed)) {
       followed = plan;
-      readerThreads.rescue(plan);
+      readerThreads.follow(plan);
     }
   }
 

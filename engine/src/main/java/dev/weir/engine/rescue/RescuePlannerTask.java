@@ -20,8 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link RescuePlanner} on Kafka, in the two nodes that merge shard 0. If both die, no
- * rescue could make the window whole and on time anyway. Between closes it sleeps, and then takes
- * the reports of that time all at once.
+ * rescue could make the window whole and on time anyway.
  */
 public final class RescuePlannerTask implements WorkerThread.Task {
 
@@ -29,8 +28,8 @@ public final class RescuePlannerTask implements WorkerThread.Task {
 
   private static final long IDLE_MS = 1000;
 
-  /** With a long deadline no window may need watching for hours, and reports must not pile up. */
-  private static final long MOST_UNREAD_MS = 15_000;
+  /** A plan that is older than this was made from reports that it is only catching up on. */
+  private static final long STALE_MS = 1300;
 
   private final NodeContext context;
   private final MergerReplicas replicas;
@@ -39,7 +38,6 @@ public final class RescuePlannerTask implements WorkerThread.Task {
   private final PartitionCountWatcher partitionCount;
   private Inbox reports;
   private RescuePlanner planner;
-  private long readToMs;
 
   public RescuePlannerTask(
       NodeContext context, MergerReplicas replicas, Supplier<LatestSamplePlans> plans) {
@@ -60,16 +58,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
     if (planner == null) {
       connect();
     }
-    long nowMs = context.clock().nowMs();
-    long owedFromMs = Math.max(context.manifest().firstWindowMs(), plans.get().settledBeforeMs());
-    long window = Math.max(times.window(nowMs), owedFromMs);
-    if (nowMs < times.watchFromMs(window)
-        && nowMs - readToMs < MOST_UNREAD_MS
-        && !reports.isFilling()) {
-      WorkerThread.rest(Math.min(IDLE_MS, times.watchFromMs(window) - nowMs));
-    } else {
-      watch(window, nowMs);
-    }
+    watch();
   }
 
   /** Starts a window back, to learn the last checkpoints of a node that has just died. */
@@ -82,23 +71,26 @@ public final class RescuePlannerTask implements WorkerThread.Task {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The other planner sends the same.
-  private void watch(long window, long nowMs) {
-    if (nowMs >= times.schedule().endMs(window)) {
+  private void watch() {
+    var taken = reports.take(IDLE_MS);
+    long nowMs = context.clock().nowMs();
+    long owedFromMs = Math.max(context.manifest().firstWindowMs(), plans.get().settledBeforeMs());
+    planner.settledBefore(owedFromMs);
+    if (nowMs >= times.schedule().endMs(Math.max(times.window(nowMs), owedFromMs))) {
       var unused = partitionCount.isCurrent(nowMs);
     }
     RescuePlan latest = null;
-    for (var record : reports.take(times.roundMs())) {
+    for (var record : taken) {
       if (context.isForeign(record)) {
         continue;
       }
-      readToMs = record.timestamp();
       planner.inputHas(partitionCount.partitions());
       latest =
           ReadProgress.parse(record.value())
               .flatMap(progress -> planner.hear(progress, record.timestamp()))
               .orElse(latest);
     }
-    if (latest != null && latest.madeMs() >= times.rescueFromMs(window)) {
+    if (latest != null && latest.madeMs() >= nowMs - STALE_MS) {
       LOG.debug("{}", latest);
       String topic = context.topics().rescue();
       context

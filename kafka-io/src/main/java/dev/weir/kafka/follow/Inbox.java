@@ -77,11 +77,6 @@ public final class Inbox implements AutoCloseable {
     fatal = cause;
   }
 
-  /** Whether it should be emptied now, by an owner who cannot afford a pause in fetching. */
-  public synchronized boolean isFilling() {
-    return bytes >= FULL_BYTES / 4;
-  }
-
   /** All that has come since the last call. If nothing has, it waits up to so long. */
   @SuppressWarnings("WaitNotInLoop") // The caller asks again.
   public synchronized List<ConsumerRecord<byte[], byte[]>> take(long waitMs) {

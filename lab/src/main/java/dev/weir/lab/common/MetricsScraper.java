@@ -17,17 +17,22 @@ public final class MetricsScraper {
 
   /** By their names after {@code weir_}. Empty while the node is starting. */
   public static Map<String, Double> scrape(int port) {
-    Map<String, Double> metrics = new HashMap<>();
     try (InputStream in =
         URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
-      METRIC
-          .matcher(new String(in.readAllBytes(), StandardCharsets.UTF_8))
-          .results()
-          .filter(line -> !line.group(2).endsWith("Inf"))
-          .forEach(line -> metrics.put(line.group(1), Double.parseDouble(line.group(2))));
-      return metrics;
+      return parse(new String(in.readAllBytes(), StandardCharsets.UTF_8));
     } catch (IOException e) {
       return Map.of();
     }
+  }
+
+  /** The same from a page that has been fetched. */
+  public static Map<String, Double> parse(String page) {
+    Map<String, Double> metrics = new HashMap<>();
+    METRIC
+        .matcher(page)
+        .results()
+        .filter(line -> !line.group(2).endsWith("Inf"))
+        .forEach(line -> metrics.put(line.group(1), Double.parseDouble(line.group(2))));
+    return metrics;
   }
 }

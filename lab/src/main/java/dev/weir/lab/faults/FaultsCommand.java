@@ -10,6 +10,7 @@ import dev.weir.lab.faults.rig.NetworkLink;
 import dev.weir.lab.faults.rig.NetworkNamespaceRelauncher;
 import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.faults.rig.TestCluster;
+import dev.weir.lab.faults.slowness.BacklogCommand;
 import dev.weir.lab.faults.slowness.SlownessCommand;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Spec;
 /** {@code weir faults}. */
 @Command(
     name = "faults",
-    subcommands = {PowerCutsCommand.class, SlownessCommand.class},
+    subcommands = {PowerCutsCommand.class, SlownessCommand.class, BacklogCommand.class},
     description = {
       "Break a real cluster under load on a seeded schedule, and check every promise.",
       "Exits with 0 if the promises and the profile's goals hold, and with 1 if not."

@@ -1,6 +1,7 @@
 package dev.weir.lab.sim;
 
 import dev.weir.lab.sim.study.AllocationStudy;
+import dev.weir.lab.sim.study.BacklogStudy;
 import dev.weir.lab.sim.study.CampaignTotalsStudy;
 import dev.weir.lab.sim.study.ClimbingVsFlatThresholdStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
       NodeLossStudy.class,
       RescueStudy.class,
       StragglerStudy.class,
+      BacklogStudy.class,
       CoverageStudy.class,
       SkippingStudy.class,
       StrayStudy.class,

@@ -24,6 +24,10 @@ final class ClusterOptions {
   /** Where each process may run. There is a reader or a merger for each of their cores. */
   record Seating(CoreSet readers, CoreSet mergers, CoreSet kafka) {
 
+    Seating withReaders(int count) {
+      return new Seating(readers.first(count), mergers, kafka);
+    }
+
     /** The core of the node with a number. Readers come first. */
     CoreSet ofNode(int number) {
       return number < readers.count()
@@ -64,6 +68,12 @@ final class ClusterOptions {
       paramLabel = "LIST",
       description = "Such as 0-3. A reader runs on each. Default: the first four.")
   private String readerCores;
+
+  @Option(
+      names = "--reader-cpus",
+      paramLabel = "SHARE",
+      description = "Of its core, for a machine whose Kafka cannot fill whole ones. Default: 1.")
+  double readerCpus = 1;
 
   @Option(
       names = "--merger-cores",

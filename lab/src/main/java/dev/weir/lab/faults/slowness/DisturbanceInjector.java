@@ -60,7 +60,7 @@ final class DisturbanceInjector {
     startMs = System.currentTimeMillis();
     Evidence evidence =
         switch (kind) {
-          case PAUSE -> pause(victim);
+          case PAUSE -> pause(victim, dice.nextLong(200, 5001));
           case BUSY_NEIGHBOUR -> crowd(victim);
           case SLOW_LINK -> slowLink(victim, perWindow.received());
           case KILL -> kill(List.of(victim));
@@ -68,6 +68,29 @@ final class DisturbanceInjector {
           default -> throw new IllegalArgumentException(kind + " is not for one node");
         };
     return ended(kind, startMs, List.of(victim), who, evidence);
+  }
+
+  /**
+   * Pauses a random reader for a second, crowds it or kills it, by turns. Half of the strikes come
+   * in the last 2 s before a close or just after it, and the rest at any time in its window.
+   */
+  DisturbanceEpisode oneReader(int turn, long closeMs) {
+    Kind kind = List.of(Kind.PAUSE, Kind.BUSY_NEIGHBOUR, Kind.KILL).get(turn % 3);
+    FaultableHost victim = cluster.readers().get(dice.nextInt(cluster.readers().size()));
+    Wait.untilTime(closeMs + dice.nextLong(dice.nextBoolean() ? -2000 : 500 - WINDOW_MS, 500));
+    long startMs = System.currentTimeMillis();
+    Evidence evidence =
+        switch (kind) {
+          case PAUSE -> pause(victim, 1000);
+          case BUSY_NEIGHBOUR -> crowd(victim);
+          default -> kill(List.of(victim));
+        };
+    return ended(kind, startMs, List.of(victim), cluster.describe(victim), evidence);
+  }
+
+  /** The close of the first window that starts from now on. */
+  static long nextWholeWindowsCloseMs() {
+    return WindowArithmetic.next(System.currentTimeMillis(), WINDOW_MS) + WINDOW_MS;
   }
 
   DisturbanceEpisode tenthOfNodes() {
@@ -115,8 +138,7 @@ final class DisturbanceInjector {
     return ended(Kind.SLOW_BROKER, startMs, List.of(), broker.name(), evidence);
   }
 
-  private Evidence pause(FaultableHost victim) {
-    long holdMs = dice.nextLong(200, 5001);
+  private Evidence pause(FaultableHost victim, long holdMs) {
     String state = victim.freeze(holdMs);
     return new Evidence(state.equals("T"), "in state %s after %d ms", state, holdMs);
   }
@@ -191,7 +213,7 @@ final class DisturbanceInjector {
 
   /** The deadline of the first window that starts from now on. */
   static long afterQuietWindow() {
-    return WindowArithmetic.next(System.currentTimeMillis(), WINDOW_MS) + WINDOW_MS + 2000;
+    return nextWholeWindowsCloseMs() + 2000;
   }
 
   /** A random time near the close after that one. */

@@ -7,6 +7,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.bench.CoreSet;
+import dev.weir.lab.common.MetricsScraper;
 import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
@@ -66,11 +67,13 @@ final class OverloadedCluster implements AutoCloseable {
   private volatile boolean exact;
 
   /** Starts nothing yet. This process must be in a new network namespace. */
-  OverloadedCluster(ClusterOptions options, Path folder, Consumer<String> say) throws IOException {
+  OverloadedCluster(
+      ClusterOptions options, ClusterOptions.Seating seating, Path folder, Consumer<String> say)
+      throws IOException {
     this.options = options;
     this.folder = folder;
     this.say = say;
-    seating = options.seating();
+    this.seating = seating;
     checkRoom();
     kafkaFolder = Files.createTempDirectory(options.logDir, "weir-slowness");
     CleanupOnExit.toDelete(kafkaFolder);
@@ -110,6 +113,7 @@ final class OverloadedCluster implements AutoCloseable {
     List<String> seated = new ArrayList<>(seating.ofNode(number).pin(command));
     boolean reads = number < seating.readers().count();
     seated.addAll(List.of("--roles", reads ? "reader" : "merger"));
+    seated.set(seated.indexOf("--cpus") + 1, Double.toString(reads ? options.readerCpus : 1));
     if (reads && exact) {
       seated.add("--exact");
     }
@@ -192,6 +196,13 @@ final class OverloadedCluster implements AutoCloseable {
     return nodes().subList(0, seating.readers().count());
   }
 
+  /** The sum of a metric over the readers, by its name after {@code weir_}. */
+  double readersTotal(String metric) {
+    return readers().stream()
+        .mapToDouble(r -> MetricsScraper.parse(cluster.httpGet(r, "/metrics", "")).get(metric))
+        .sum();
+  }
+
   List<FaultableHost> brokers() {
     return cluster.brokers();
   }
@@ -238,6 +249,9 @@ final class OverloadedCluster implements AutoCloseable {
   }
 
   private boolean isBack(FaultableHost node, long sinceMs) {
+    if (readers().contains(node) && options.partitions < readers().size()) {
+      return roles.assignments(node) > 0;
+    }
     return readers().contains(node)
         ? roles.isBack(node, sinceMs)
         : roles.isSeatedSince(node, sinceMs);

@@ -112,7 +112,8 @@ public final class SlownessCommand implements Callable<Integer> {
     }
     Files.createDirectories(folder);
     say("Logs and run.json go to " + folder);
-    try (OverloadedCluster cluster = new OverloadedCluster(options, folder, this::say)) {
+    try (OverloadedCluster cluster =
+        new OverloadedCluster(options, options.seating(), folder, this::say)) {
       cluster.start();
       CpuCoreTicks readersBefore = CpuCoreTicks.of(cluster.seating().readers());
       CpuCoreTicks kafkaBefore = CpuCoreTicks.of(cluster.seating().kafka());

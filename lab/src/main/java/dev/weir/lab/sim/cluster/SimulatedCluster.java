@@ -207,9 +207,20 @@ public final class SimulatedCluster {
     Checkpoint checkpoint = commit.checkpoint();
     if (!config.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
       // A rescuer may be reading the same offsets.
-      after(
-          config.job().deadlineMs(), () -> partition(partition).forgetBefore(checkpoint.offset()));
+      after(config.job().deadlineMs(), () -> forgetBefore(partition, checkpoint.offset()));
     }
+  }
+
+  /** It keeps what has been lent and not yet read. */
+  private void forgetBefore(int partition, long offset) {
+    long borrowedFrom =
+        nodes.stream()
+            .flatMap(node -> node.rescuer().loans().borrowed().stream())
+            .filter(range -> range.partition() == partition)
+            .mapToLong(range -> range.from().offset() - 1)
+            .min()
+            .orElse(offset);
+    partition(partition).forgetBefore(Math.min(offset, borrowedFrom));
   }
 
   void published(Result result, MergeDecision decision, long appendedMs, long visibleMs) {

@@ -61,7 +61,17 @@ public enum SimulatedFault {
 
   /** The same, for a given time. */
   public long strike(SimulatedCluster cluster, SplittableRandom random, long forMs) {
-    List<SimulatedNode> nodes = List.copyOf(cluster.nodes());
+    return strike(cluster, List.copyOf(cluster.nodes()), random, forMs);
+  }
+
+  /** The same, but it spares nodes that only merge. */
+  public long strikeReader(SimulatedCluster cluster, SplittableRandom random, long forMs) {
+    var readers = cluster.nodes().stream().filter(node -> node.machine().reads()).toList();
+    return strike(cluster, readers, random, forMs);
+  }
+
+  private long strike(
+      SimulatedCluster cluster, List<SimulatedNode> nodes, SplittableRandom random, long forMs) {
     if (nodes.isEmpty()) {
       return 0;
     }

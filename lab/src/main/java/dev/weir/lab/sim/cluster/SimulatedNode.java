@@ -219,6 +219,10 @@ final class SimulatedNode {
     return edgeLookups;
   }
 
+  SimulatedRescuer rescuer() {
+    return rescuer;
+  }
+
   PartitionHandover membership() {
     return membership;
   }

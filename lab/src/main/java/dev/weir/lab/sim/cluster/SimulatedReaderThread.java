@@ -3,8 +3,10 @@ package dev.weir.lab.sim.cluster;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.LentRange;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.read.ReaderLoad;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.PackedDecoder;
@@ -36,6 +38,7 @@ final class SimulatedReaderThread {
   private final SimulatedInputLog log;
   private final InputFeed feed;
   private final Map<Integer, Checkpoint> saved = new TreeMap<>();
+  private ReaderLoad workload = ReaderLoad.NONE;
   private long chargedNs;
   private long tickedMs;
   private double waitedMs;
@@ -73,6 +76,11 @@ final class SimulatedReaderThread {
   /** Those that it has been given and not told to release. */
   List<Integer> partitions() {
     return List.copyOf(saved.keySet());
+  }
+
+  /** As of the last tick. */
+  ReaderLoad workload() {
+    return workload;
   }
 
   long cpuNs() {
@@ -164,6 +172,13 @@ final class SimulatedReaderThread {
       LatestSamplePlans plans = node.plans();
       reader.follow(plans, plans.settledBeforeMs());
       reader.tick(tickedMs, busyShare);
+      workload = reader.workload(node.machine().cores());
+      List<LentRange> lent = reader.takeLent();
+      List<LentRange> progress = reader.takeBorrowedProgress();
+      if (!lent.isEmpty()) {
+        cluster.mark(ExercisedEdgeCase.RANGE_LENT);
+      }
+      outbox.whenSaved(() -> node.rescuer().loans().saved(lent, progress));
     }
   }
 

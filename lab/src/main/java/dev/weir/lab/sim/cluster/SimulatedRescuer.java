@@ -1,6 +1,8 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.rescue.NodeLoans;
 import dev.weir.core.rescue.ProgressReportTimer;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
@@ -16,7 +18,8 @@ final class SimulatedRescuer {
   private final RescueTopic topic;
   private final RescueSchedule times;
   private final ProgressReportTimer reporter;
-  private final StallWatch stalls = new StallWatch();
+  private final StallWatch stalls;
+  private final NodeLoans loans;
   private RescuePlanner planner;
   private int reportsRead;
   private RescuePlan followed = RescuePlan.NONE;
@@ -27,16 +30,22 @@ final class SimulatedRescuer {
     topic = cluster.rescueTopic();
     times = new RescueSchedule(cluster.blueprint().job());
     reporter = new ProgressReportTimer(times);
+    stalls = new StallWatch(times);
+    loans = new NodeLoans(node.name(), times);
+  }
+
+  NodeLoans loans() {
+    return loans;
   }
 
   /** Does a step's reading and writing. */
   void step(long nowMs, boolean plans) {
-    if (!topic.isUp(nowMs)) {
-      return;
-    }
     if (node.machine().reads()) {
       report(nowMs);
       follow(nowMs);
+    }
+    if (!topic.isUp(nowMs)) {
+      return;
     }
     if (!plans) {
       planner = null;
@@ -46,12 +55,23 @@ final class SimulatedRescuer {
   }
 
   private void report(long nowMs) {
-    if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs())) {
+    ReaderLoad workload = node.readerThread().workload();
+    boolean everyRound = loans.reportsEveryRound(workload);
+    if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs(), everyRound)) {
       reporter.reported(nowMs);
-      var all = new ReadProgress(node.name(), node.machine().cores(), node.readerThread().saved());
+      var all =
+          new ReadProgress(
+              node.name(),
+              node.machine().cores(),
+              node.readerThread().saved(),
+              loans.report(workload, nowMs));
+      node.readerThread().reader().borrow(loans.borrowed(), loans.clusterHasRoom(), nowMs);
       var marks = StallWatch.marksOf(node.readerThread().reader(), nowMs);
+      stalls.answered(StallWatch.answersOf(node.readerThread().reader(), nowMs));
       var progress = stalls.withoutStalled(all, marks, nowMs);
-      write(progress.toBytes(), () -> topic.append(progress));
+      if (topic.isUp(nowMs)) {
+        write(progress.toBytes(), () -> topic.append(progress));
+      }
     }
   }
 
@@ -62,9 +82,11 @@ final class SimulatedRescuer {
 
   private void follow(long nowMs) {
     RescuePlan plan = topic.plan();
-    if (node.hears() && !plan.equals(followed)) {
+    if (node.hears() && topic.isUp(nowMs) && !plan.equals(followed)) {
       followed = plan;
       node.readerThread().rescue(plan.tasksOf(node.name()), plan.tasks().keySet(), nowMs);
+      loans.follow(plan);
+      node.readerThread().reader().borrow(loans.borrowed(), loans.clusterHasRoom(), nowMs);
     }
   }
 
@@ -79,6 +101,7 @@ final class SimulatedRescuer {
         reportsRead--;
       }
     }
+    planner.settledBefore(node.plans().settledBeforeMs());
     for (RescueTopic.Report report : reports.subList(reportsRead, reports.size())) {
       planner
           .hear(report.progress(), report.loggedMs())

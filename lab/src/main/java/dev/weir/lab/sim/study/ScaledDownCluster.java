@@ -12,6 +12,7 @@ import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -53,7 +54,7 @@ record ScaledDownCluster(double scale, Keys keys) {
   private static final int LEAST_BIG_CAMPAIGNS = 4;
 
   private static final int PARTITIONS = 80;
-  private static final int READERS = 4;
+  static final int READERS = 4;
   private static final int SHARDS = 2;
 
   /** Each link stops about twice a minute, as virtual machines and brokers' collectors do. */
@@ -64,14 +65,26 @@ record ScaledDownCluster(double scale, Keys keys) {
 
   /** The cores are each reader's, before scaling. */
   SimulationConfig blueprint(double cores, PackedBatchGenerator.Tweak tweak, long seed) {
+    return blueprint(READERS, cores, Set.of(), tweak, seed);
+  }
+
+  /** The same load on any number of readers, with further scenarios. */
+  SimulationConfig blueprint(
+      int readers,
+      double cores,
+      Set<Scenario> further,
+      PackedBatchGenerator.Tweak tweak,
+      long seed) {
     int big = Math.max(LEAST_BIG_CAMPAIGNS, (int) (BIG_CAMPAIGNS * scale));
     int small = Math.max(1, (int) (CAMPAIGNS * scale) - big);
     BaseLoad load = new BaseLoad(scale * PEAK_RATE / BURST_FACTOR, big, small, PARTITIONS);
     BurstSchedule burst =
         BurstSchedule.step(SimulatedJobs.WINDOW_MS, Integer.MAX_VALUE, BURST_FACTOR);
-    Traffic traffic = new Traffic(load, burst, Set.of(keys.scenario), seed);
+    Set<Scenario> scenarios = EnumSet.of(keys.scenario);
+    scenarios.addAll(further);
+    Traffic traffic = new Traffic(load, burst, scenarios, seed);
     List<SimulatedNodeSpec> machines =
-        new ArrayList<>(Collections.nCopies(READERS, SimulatedNodeSpec.reader(scale * cores)));
+        new ArrayList<>(Collections.nCopies(readers, SimulatedNodeSpec.reader(scale * cores)));
     machines.addAll(Collections.nCopies(2, SimulatedNodeSpec.merger(scale * SHARDS)));
     return SimulationConfig.of(
             SimulatedJobs.pacing(95),

@@ -58,7 +58,6 @@ public final class StragglerStudy extends Study {
   private static final double SAME_WITHIN = 1.01;
 
   private static final int LADDER_WINDOWS = 5;
-  private static final long PATIENCE_MS = 60_000;
 
   /** A disturbed window, and those on either side of it. */
   private record Strike(SimulatedFault fault, List<AuditReport.Window> windows) {
@@ -253,16 +252,6 @@ public final class StragglerStudy extends Study {
   private void demandWhole(TimelinessAndBoundStats windows, String where) {
     demand(windows.late() == 0, "a window was late" + where);
     demand(windows.missingInput() == 0, "a window had missing input" + where);
-  }
-
-  /** Runs until the first so many windows have their results, and has them audited. */
-  private List<AuditReport.Window> finish(SimulatedCluster cluster, int windows, long seed) {
-    for (long ms = 1000; !cluster.witness().hasAll(windows) && ms < PATIENCE_MS; ms += 1000) {
-      cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + ms);
-    }
-    AuditReport report = cluster.witness().report(windows);
-    demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
-    return report.windows();
   }
 
   private static MarkdownTable table(String first, String last) {

@@ -1,6 +1,9 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.lab.plot.Figure;
+import dev.weir.lab.sim.cluster.SimulatedCluster;
+import dev.weir.lab.sim.model.SimulatedJobs;
+import dev.weir.tools.verify.audit.AuditReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,6 +21,8 @@ import picocli.CommandLine.Spec;
 
 /** What all studies share: a seed, tables, a plot, and demands that decide the exit code. */
 abstract class Study implements Callable<Integer> {
+
+  private static final long PATIENCE_MS = 60_000;
 
   @Spec private CommandSpec spec;
 
@@ -54,6 +59,16 @@ abstract class Study implements Callable<Integer> {
     if (!met) {
       failures.add("TOO WIDE: " + miss);
     }
+  }
+
+  /** Runs until the first so many windows have their results, and has them audited. */
+  final List<AuditReport.Window> finish(SimulatedCluster cluster, int windows, long seed) {
+    for (long ms = 1000; !cluster.witness().hasAll(windows) && ms < PATIENCE_MS; ms += 1000) {
+      cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + ms);
+    }
+    AuditReport report = cluster.witness().report(windows);
+    demand(report.passed(), "seed " + seed + " broke a promise: " + report.violations());
+    return report.windows();
   }
 
   final void print(Object text) {

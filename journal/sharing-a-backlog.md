@@ -1,0 +1,75 @@
+# Sharing a backlog within the window
+
+## The problem
+
+An answer is good only if nothing at all was skipped, so [32 readers with CPU to spare](full-size.md#what-is-still-missed) missed "99% good"
+whenever one of them stalled. A [rescue](rescue.md) helped only a silent reader, began at the close, and sampled. A partition was read by one core.
+
+`./weir simulate backlog` shows it. Four readers are at 60% of their capacity, and in every other window one is paused for a second, left
+10 to 60% of its core, or killed. Before this change 37 of 48 windows skipped nothing and 32 were good, at a load that later proved to be
+nearer 50%. A partition with twice a reader's load skipped in every window.
+
+## The design
+
+**A lagging reader lends ranges of offsets.** Its cursor jumps over the range, it sends a partial at once, and it names the range only when that is saved. So a lent range
+lies behind the checkpoint, no rescuer or next owner reads it again, and mergers, partials and replay did not change. After the close it lends
+the rest of the window, proof of the close included.
+
+**The rescue's reports, planner, plan and helpers carry it.** A rescue is the same task with no lender. It keeps a cursor group of its own, only because a
+silent reader may come back: its offsets are then contested, and a partial that mixed the two would lose the lent ranges with them.
+
+**One flag, *room*, switches it all.** The planner adds up speeds, rates and backlogs, in events. Without room nobody lends or waits, and readers shed as before.
+
+These lost on paper:
+
+| Option | Against |
+|---|---|
+| Ask first, and lend what is granted | Two more trips through Kafka, with 0.45 s to spare at a close |
+| Lend without a checkpoint | If the lender dies, its rescue overlaps the helper's partial |
+| Lend the backlog's tail | The cursor would need a list of holes ahead of it, in its checkpoint too |
+| Count work in time | A reader with a quarter of a core reports four times the work that a helper would have |
+| Lend whatever is spare in a cluster that must skip anyway | It saves no exact count, and thin samples of borrowed ranges widen bounds. Not measured |
+| A shortcut between a node's threads | A second mechanism, to save some 30 ms |
+
+## What each step gained
+
+All are simulated. Steps were tried on the seeds that had failed, so the counts are small.
+
+| Step | What it showed |
+|---|---|
+| Lending, a rescue from 2 s before the close, partials 3 s and 1 s before it, and reservoirs that grow with a reader's partitions | 39 of 48 windows good. After a kill, 13 of 16 where there were 6: five windows had been whole and still off target, since three readers had reservoirs planned for four |
+| Counting on help whatever a cursor's measured efficiency | 8 of 8 windows after the worst seed's pauses and crowding, from 4. Efficiency stays low for seconds after a pause |
+| A slow broker: no room while two readers, helpers included, idle with input waiting | From five windows of seven with missing input to none |
+| A reader behind a slow link lends everything | Of slow links just before a close, 2 of 12 missed input. Without lending 2 of 6 did, and the same if such a reader shed instead |
+| Lending the close too | None of those 12 |
+| No lending for 2 s after 1.3 s out of touch | A reader that woke from a pause lent partitions that were no longer its own. That spoiled helpers' partials, and a window missed input |
+| Lagging for 0.6 s before the first loan, and borrowed ranges not waiting once room is gone | A burst made 40 undersized readers all lend 0.05 s before the plan said no. Results took 1.35 s and two missed input; now 0.46 s in a lasting burst, and none |
+| Room up to 85% of the readers' speed, not 93% | Speeds are hopeful early in a window. At 93%, readers that just fit fell 1.3 s behind and skipped |
+
+## Results
+
+| Where | Windows | Skipped nothing, and 99% good |
+|---|--:|--:|
+| `./weir simulate backlog --strikes 48`: struck, or next after a strike | 96 | 96 |
+| The same, a partition with twice a reader's load | 5 | 5 |
+| `./weir faults backlog --strikes 6`, on four crowded cores: four readers of 0.45 CPUs, two to a core | 12 | 10 |
+| The same, one partition at 1.3 times a reader's capacity, since the pump could send no more | 4 | 4 |
+
+The real run was of an earlier state of the code. Both of its misses followed three neighbours on a core that two readers shared, which left the cluster
+no room. It has not been run on whole cores.
+
+## Wrong guesses
+
+- **That the hot partition was short of CPU.** Its broker's 10 Gbit/s link was full. Lending throws away what the lender has fetched ahead, which adds to that.
+- **That a cursor's efficiency tells a slow broker from a slow CPU.** A thread that idles while it is behind does.
+- **That a stall at a close is a cursor that does not move.** A crowded or starved reader's cursors wait 0.6 s for their turn, and rescuing a few of a live reader's partitions is wasted.
+  The short limit now needs silence from the broker too. That ended KNOWN-30.
+- **That a new cursor has no backlog.** A borrowed one that had heard nothing yet was taken to be behind an open transaction, and read past its range.
+
+## What is left
+
+- A lender that dies between saving a partial and committing its checkpoint leaves its successor to overlap a helper. The window is then flagged `missing_input`, and recounted.
+- A helper's reservoirs are sized like the busiest reader's, so sharing decodes more than the target needs.
+- A helper does not lend on, and a dead reader's hot partition goes to one rescuer, who samples it.
+- A lender whose round trips take 0.3 s needs 0.8 s to get a range to a helper. That is barely in time after a close.
+- A job with many groups sends no extra partial before a close, unless it has 20 events for each stratum. Lending was not measured with a million groups.
