@@ -96,13 +96,15 @@ final class BacklogLender {
     // A helper has a link and a connection of its own, so a reader that is starved lends it all.
     excess = isStarved() ? Double.POSITIVE_INFINITY : excess;
     long endMs = schedule.endMs(windowMs);
-    boolean hasEnded = nowMs >= endMs;
-    live.seeksWindowEnds = excess > 0 && (hasEnded || backlog > roundOffsets);
+    // Its messages are slow too, so it does not wait for the close to lend the rest.
+    long restFromMs = endMs - (isStarved() ? 2 * times.loanTakesMs() : 0);
+    boolean isAtEnd = nowMs >= restFromMs;
+    live.seeksWindowEnds = excess > 0 && (isAtEnd || backlog > roundOffsets);
     keptUpMs = excess > 0 ? Math.min(keptUpMs, nowMs) : nowMs;
     double pauseMs = Math.max(PAUSE_SHARE * (double) (endMs - nowMs), (double) times.loanTakesMs());
     boolean isDue =
         (double) Math.abs(nowMs - shedder.lentMs) >= pauseMs
-            || (hasEnded && shedder.lentMs < endMs);
+            || (isAtEnd && shedder.lentMs < restFromMs);
     if (!live.seeksWindowEnds
         || !isDue
         || nowMs - keptUpMs < Math.min(LAGS_FIRST_MS, (endMs - nowMs) / 3)
@@ -112,25 +114,25 @@ final class BacklogLender {
     List<PartitionCursor> able =
         cursors.stream().filter(c -> c.mayLend() && !c.timeShare.isLight).toList();
     long passable = able.stream().mapToLong(PartitionCursor::passable).sum();
-    if (hasEnded ? !able.isEmpty() : (double) passable > roundOffsets / 2) {
+    if (isAtEnd ? !able.isEmpty() : (double) passable > roundOffsets / 2) {
       long pieceOffsets = 1 + (long) Math.max(roundOffsets, speed * pauseMs / 2);
-      lend(able, (long) Math.max(excess, roundOffsets), pieceOffsets, hasEnded);
+      lend(able, (long) Math.max(excess, roundOffsets), pieceOffsets, isAtEnd);
       shedder.lentMs = nowMs;
     }
   }
 
   /**
    * Takes the longest backlogs first, and cuts them into pieces that several helpers can share.
-   * Once the window has ended it leaves the close to them too, so that it need ask nothing more.
+   * At the end of the window it leaves the close to them too, so that it need ask nothing more.
    */
   private void lend(
-      List<PartitionCursor> cursors, long offsets, long pieceOffsets, boolean hasEnded) {
+      List<PartitionCursor> cursors, long offsets, long pieceOffsets, boolean isAtEnd) {
     List<PartitionCursor> longestFirst = new ArrayList<>(cursors);
     longestFirst.sort(Comparator.comparingLong(PartitionCursor::backlog).reversed());
     long left = offsets;
     for (PartitionCursor cursor : longestFirst) {
       long windowMs = cursor.windowMs();
-      boolean lendsRest = hasEnded && left > 0 && left >= cursor.passable();
+      boolean lendsRest = isAtEnd && left > 0 && left >= cursor.passable();
       long its = Math.max(0, Math.min(left, cursor.passable()));
       long pieces = Math.min(MOST_PIECES, 1 + its / pieceOffsets);
       left -= lendsRest ? (long) cursor.leftOfWindow() : its;
