@@ -42,6 +42,7 @@ All are simulated. Steps were tried on the seeds that had failed, so the counts 
 | A slow broker: no room while two readers, helpers included, idle with input waiting | From five windows of seven with missing input to none |
 | A reader behind a slow link lends everything | Of slow links just before a close, 2 of 12 missed input. Without lending 2 of 6 did, and the same if such a reader shed instead |
 | Lending the close too | None of those 12 |
+| A starved reader lends that rest 0.6 s before the close | A reader whose round trips took 0.3 s had missed input, and was read whole by 1.1 s |
 | No lending for 2 s after 1.3 s out of touch | A reader that woke from a pause lent partitions that were no longer its own. That spoiled helpers' partials, and a window missed input |
 | Lagging for 0.6 s before the first loan, and borrowed ranges not waiting once room is gone | A burst made 40 undersized readers all lend 0.05 s before the plan said no. Results took 1.35 s and two missed input; now 0.46 s in a lasting burst, and none |
 | Room up to 85% of the readers' speed, not 93% | Speeds are hopeful early in a window. At 93%, readers that just fit fell 1.3 s behind and skipped |
@@ -71,5 +72,5 @@ no room. It has not been run on whole cores.
 - A lender that dies between saving a partial and committing its checkpoint leaves its successor to overlap a helper. The window is then flagged `missing_input`, and recounted.
 - A helper's reservoirs are sized like the busiest reader's, so sharing decodes more than the target needs.
 - A helper does not lend on, and a dead reader's hot partition goes to one rescuer, who samples it.
-- A lender whose round trips take 0.3 s needs 0.8 s to get a range to a helper. That is barely in time after a close.
+- A lender whose round trips take 0.3 s needs 0.8 s to get a range to a helper.
 - A job with many groups sends no extra partial before a close, unless it has 20 events for each stratum. Lending was not measured with a million groups.

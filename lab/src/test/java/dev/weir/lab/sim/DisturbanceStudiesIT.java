@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The two studies whose small forms meet or miss a goal of width by the luck of the seed. Every
@@ -55,9 +54,6 @@ class DisturbanceStudiesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-11, a disturbance widens bounds by more than the goal",
-      withExceptions = AssertionError.class)
   void aDisturbanceWidensBoundsByAtMostAHalf() {
     assertThat(Stream.concat(rescues.stream(), stragglers.stream()))
         .flatMap(run -> run.linesThatBegin(TOO_WIDE))
