@@ -83,6 +83,12 @@ public record Checkpoint(
         : new Checkpoint(owedFromMs, owedOffset, false, owedFromMs, topicId, owedEpoch);
   }
 
+  /** Whichever of the two has got further in its partition. */
+  public Checkpoint orFurther(Checkpoint other) {
+    boolean isBehind = windowMs == other.windowMs ? offset < other.offset : windowMs < other.windowMs;
+    return isBehind ? other : this;
+  }
+
   /** An offset before which all is reported as part of the windows that start before a time. */
   public long readBefore(long timeMs) {
     return Math.max(

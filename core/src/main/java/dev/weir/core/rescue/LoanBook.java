@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -18,11 +19,15 @@ final class LoanBook {
   private final Map<LentRange.Id, LentRange> ranges = new LinkedHashMap<>();
 
   private final Map<LentRange.Id, String> borrowers = new HashMap<>();
+  private final Map<LentRange.Id, String> lenders = new HashMap<>();
 
   /** Takes a report, and says whether it names a range that was not known. */
   boolean hear(ReadProgress progress) {
     int known = ranges.size();
-    progress.loans().lent().forEach(range -> ranges.putIfAbsent(range.id(), range));
+    for (LentRange range : progress.loans().lent()) {
+      ranges.putIfAbsent(range.id(), range);
+      lenders.put(range.id(), progress.node());
+    }
     for (LentRange range : progress.loans().borrowed()) {
       ranges.merge(range.id(), range, LentRange::orFurther);
       borrowers.putIfAbsent(range.id(), progress.node()); // A lender may have taken it back.
@@ -33,6 +38,12 @@ final class LoanBook {
   void forgetWindows(LongPredicate isOver) {
     ranges.keySet().removeIf(id -> isOver.test(id.windowMs()));
     borrowers.keySet().retainAll(ranges.keySet());
+    lenders.keySet().retainAll(ranges.keySet());
+  }
+
+  /** The nodes that have lent from a window that is not over. */
+  Set<String> lenders() {
+    return Set.copyOf(lenders.values());
   }
 
   /** Finds a borrower for each unfinished range that has none, or a silent one. */

@@ -74,6 +74,14 @@ public final class NodeLoans {
     return !offered.isEmpty() || !borrowed.isEmpty() || (clusterHasRoom && workload.isBusy());
   }
 
+  /**
+   * Whether its checkpoints may be committed. They may not while they lie beyond a range that no
+   * plan has named, since nobody would read that range if the node died.
+   */
+  public boolean mayCommit() {
+    return offered.isEmpty();
+  }
+
   /** The ranges that it is to read, with those that it has finished and a plan still names. */
   public List<LentRange> borrowed() {
     return List.copyOf(borrowed.values());

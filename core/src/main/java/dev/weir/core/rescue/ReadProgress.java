@@ -44,9 +44,8 @@ public record ReadProgress(
   }
 
   public byte[] toBytes() {
-    WireWriter out =
-        new WireWriter().number(VERSION).text(node).real(cpus).number(checkpoints.size());
-    checkpoints.forEach((partition, at) -> out.number(partition).text(at.toText()));
+    WireWriter out = new WireWriter().number(VERSION).text(node).real(cpus);
+    write(checkpoints, out);
     if (!loans.equals(Loans.NONE)) {
       loans.workload().write(out);
       out.flag(loans.reportsEveryRound());
@@ -71,7 +70,12 @@ public record ReadProgress(
         : Loans.NONE;
   }
 
-  private static Map<Integer, Checkpoint> checkpoints(WireReader in) {
+  static void write(Map<Integer, Checkpoint> checkpoints, WireWriter out) {
+    out.number(checkpoints.size());
+    checkpoints.forEach((partition, at) -> out.number(partition).text(at.toText()));
+  }
+
+  static Map<Integer, Checkpoint> checkpoints(WireReader in) {
     Map<Integer, Checkpoint> checkpoints = new TreeMap<>();
     for (int left = in.integer(); left > 0; left--) {
       int partition = in.integer();

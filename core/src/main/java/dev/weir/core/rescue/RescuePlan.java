@@ -18,8 +18,9 @@ import java.util.TreeMap;
  * @param madeMs the log's time of the report that led to it
  * @param tasks by partition
  * @param hasRoom whether all readers together can read everything, so that one may lend
+ * @param leftByLenders the last checkpoints that silent lenders reported, by partition
  */
-public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom, List<Loan> loans) {
+public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom, List<Loan> loans, Map<Integer, Checkpoint> leftByLenders) {
 
   private static final int VERSION = 1;
 
@@ -36,7 +37,7 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom,
 
   /** One under which nothing is lent. */
   public RescuePlan(long madeMs, Map<Integer, Task> tasks) {
-    this(madeMs, tasks, false, List.of());
+    this(madeMs, tasks, false, List.of(), Map.of());
   }
 
   /** Two planners write each plan, and one may be behind the other. */
@@ -56,12 +57,21 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom,
     return own;
   }
 
+  /**
+   * Where a partition's new owner starts. A lender may have died before it could commit the
+   * checkpoint beyond a range, and a helper has been told of that range.
+   */
+  public Checkpoint startOf(int partition, Checkpoint committed) {
+    return committed.orFurther(leftByLenders.getOrDefault(partition, committed));
+  }
+
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(madeMs).number(tasks.size());
     tasks.forEach(
         (partition, task) -> out.number(partition).text(task.node()).text(task.from().toText()));
-    if (hasRoom || !loans.isEmpty()) {
+    if (hasRoom || !loans.isEmpty() || !leftByLenders.isEmpty()) {
       out.flag(hasRoom).list(loans, (loan, to) -> loan.range().write(to.text(loan.node())));
+      ReadProgress.write(leftByLenders, out);
     }
     return out.seal();
   }
@@ -75,7 +85,7 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom,
     long madeMs = in.number();
     Map<Integer, Task> tasks = tasks(in);
     return in.hasMore()
-        ? new RescuePlan(madeMs, tasks, in.flag(), in.list(RescuePlan::loan))
+        ? new RescuePlan(madeMs, tasks, in.flag(), in.list(RescuePlan::loan), ReadProgress.checkpoints(in))
         : new RescuePlan(madeMs, tasks);
   }
 

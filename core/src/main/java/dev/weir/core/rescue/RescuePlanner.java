@@ -123,12 +123,13 @@ public final class RescuePlanner {
           chosen.ifPresent(node -> askedInRound.putIfAbsent(node, round));
           return chosen;
         });
-    var next = new RescuePlan(last.madeMs(), tasks, hasRoom, book.loans());
+    var next = new RescuePlan(last.madeMs(), tasks, hasRoom, book.loans(), leftByLenders(nowMs));
     if (next.equals(last) && !(hasRoom && Math.abs(nowMs - last.madeMs()) >= REPEAT_MS)) {
       return Optional.empty();
     }
     boolean isTied = nowMs <= last.madeMs() && nowMs > last.madeMs() - MOST_TIED_MS;
-    last = new RescuePlan(isTied ? last.madeMs() + 1 : nowMs, tasks, hasRoom, next.loans());
+    long madeMs = isTied ? last.madeMs() + 1 : nowMs;
+    last = new RescuePlan(madeMs, tasks, hasRoom, next.loans(), next.leftByLenders());
     return Optional.of(last);
   }
 
@@ -222,17 +223,21 @@ public final class RescuePlanner {
           .forEach(
               (partition, at) -> {
                 Checkpoint best = furthest.getOrDefault(partition, Checkpoint.startOf(window));
-                furthest.put(partition, isFurther(at, best) ? at : best);
+                furthest.put(partition, best.orFurther(at));
               });
     }
     furthest.values().removeIf(at -> at.windowMs() > window);
     return furthest;
   }
 
-  private static boolean isFurther(Checkpoint one, Checkpoint other) {
-    return one.windowMs() == other.windowMs()
-        ? one.offset() > other.offset()
-        : one.windowMs() > other.windowMs();
+  /** The last checkpoints of the nodes that have lent a range and then fallen silent. */
+  private Map<Integer, Checkpoint> leftByLenders(long nowMs) {
+    Map<Integer, Checkpoint> left = new TreeMap<>();
+    book.lenders().stream()
+        .filter(node -> nodes.containsKey(node) && isOverdue(node, nowMs))
+        .forEach(
+            node -> nodes.get(node).saved().forEach((p, at) -> left.merge(p, at, Checkpoint::orFurther)));
+    return left;
   }
 
   /** The current round has only begun, so it does not count as missed. */

@@ -71,6 +71,31 @@ class LoanPlanningTest {
   }
 
   @Test
+  void aCheckpointBeyondARangeIsNotCommittedUntilAPlanHasNamedTheRange() {
+    start(1200, 100);
+    nodes.get("0").saved(List.of(RANGE), List.of());
+    assertThat(nodes.get("0").mayCommit()).isFalse();
+    rounds(1);
+    assertThat(nodes.get("0").mayCommit()).isTrue();
+  }
+
+  @Test
+  void aDeadLendersSuccessorStartsFromWhatItReportedIfThatIsBeyondWhatItCommitted() {
+    start(1200, 100);
+    nodes.get("0").saved(List.of(RANGE), List.of());
+    rounds(1);
+    assertThat(plan.leftByLenders()).isEmpty();
+    nodes.remove("0");
+    rounds(5);
+
+    Checkpoint older = new Checkpoint(window(0), 10, false, window(0));
+    Checkpoint newer = Checkpoint.startOf(window(1));
+    assertThat(plan.startOf(0, older)).isEqualTo(READING);
+    assertThat(plan.startOf(0, newer)).isEqualTo(newer);
+    assertThat(plan.startOf(1, older)).isEqualTo(older);
+  }
+
+  @Test
   void aClusterThatIsOverloadedAsAWholeHasNoRoom() {
     start(1500, 600);
     assertThat(plan.hasRoom()).isFalse();

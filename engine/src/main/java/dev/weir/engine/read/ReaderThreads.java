@@ -104,7 +104,8 @@ public final class ReaderThreads implements AutoCloseable {
     return (int) Math.min(MOST_READER_THREADS, Math.ceil(cpus));
   }
 
-  public synchronized void assign(int partition, Checkpoint checkpoint) {
+  public synchronized void assign(int partition, Checkpoint committed) {
+    Checkpoint checkpoint = plan.startOf(partition, committed);
     if (readerThreads.size() < readerThreadsWanted()
         && readerThreads.stream().allMatch(readerThreadOf::containsValue)) {
       addReaderThread();
@@ -344,8 +345,11 @@ public final class ReaderThreads implements AutoCloseable {
     return taken;
   }
 
-  /** The checkpoints reached since the last call. */
+  /** The checkpoints reached since they were last taken, if they may be committed yet. */
   public synchronized Map<Integer, Checkpoint> takeCheckpoints() {
+    if (!loans.mayCommit()) {
+      return Map.of();
+    }
     Map<Integer, Checkpoint> taken = Map.copyOf(checkpoints);
     checkpoints.clear();
     return taken;

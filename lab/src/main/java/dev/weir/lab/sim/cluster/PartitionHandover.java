@@ -93,8 +93,9 @@ final class PartitionHandover {
       applied = false;
     } else {
       awaited.remove(partition);
-      node.readerThread().assign(partition, saved.checkpoint());
-      reached(partition, saved.checkpoint());
+      Checkpoint start = node.rescuer().followed().startOf(partition, saved.checkpoint());
+      node.readerThread().assign(partition, start);
+      reached(partition, start);
     }
   }
 
@@ -113,7 +114,9 @@ final class PartitionHandover {
 
   /** Call only while the group would accept a commit from this node. */
   void commit() {
-    uncommitted.forEach(cluster::commit);
-    uncommitted.clear();
+    if (node.rescuer().loans().mayCommit()) {
+      uncommitted.forEach(cluster::commit);
+      uncommitted.clear();
+    }
   }
 }

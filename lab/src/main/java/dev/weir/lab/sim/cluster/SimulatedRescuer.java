@@ -38,6 +38,10 @@ final class SimulatedRescuer {
     return loans;
   }
 
+  RescuePlan followed() {
+    return followed;
+  }
+
   /** Does a step's reading and writing. */
   void step(long nowMs, boolean plans) {
     if (node.machine().reads()) {

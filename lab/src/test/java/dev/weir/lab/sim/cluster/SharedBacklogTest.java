@@ -52,6 +52,25 @@ class SharedBacklogTest {
     assertThat(cluster.witness().marks()).containsKey(ExercisedEdgeCase.RANGE_LENT);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {6500, 5000, 4000})
+  void aLenderThatDiesWithItsCheckpointsUncommittedLosesNothing(long beforeCloseMs) {
+    SimulatedCluster cluster = cluster(12, 5, 0.25);
+    SimulatedNode lender = cluster.nodes().get(0);
+    cluster.runUntil(CLOSE_MS - 9500);
+    lender.cpuShare = 0.1;
+    cluster.runUntil(CLOSE_MS - beforeCloseMs);
+    while (lender.rescuer().loans().mayCommit() && cluster.elapsedMs() < CLOSE_MS) {
+      cluster.runUntil(cluster.elapsedMs() + SimulatedCluster.STEP_MS);
+    }
+    assertThat(lender.rescuer().loans().mayCommit()).as("It has just lent").isFalse();
+    lender.deafUntilMs = Long.MAX_VALUE; // Its reports still go out, and its commits do not.
+    cluster.runUntil(cluster.elapsedMs() + 250);
+    cluster.kill(lender);
+
+    assertLastWindowWhole(cluster);
+  }
+
   @Test
   void aReaderWhoseInputFallsSilentJustBeforeACloseIsHelped() {
     SimulatedCluster cluster = cluster(12, 4, 0.5);
