@@ -122,8 +122,8 @@ final class BacklogLender {
   }
 
   /**
-   * Takes the longest backlogs first, and cuts them into pieces that several helpers can share.
-   * At the end of the window it leaves the close to them too, so that it need ask nothing more.
+   * Takes the longest backlogs first, and cuts them into pieces that several helpers can share. At
+   * the end of the window it leaves the close to them too, so that it need ask nothing more.
    */
   private void lend(
       List<PartitionCursor> cursors, long offsets, long pieceOffsets, boolean isAtEnd) {

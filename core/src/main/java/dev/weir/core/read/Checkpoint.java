@@ -85,7 +85,8 @@ public record Checkpoint(
 
   /** Whichever of the two has got further in its partition. */
   public Checkpoint orFurther(Checkpoint other) {
-    boolean isBehind = windowMs == other.windowMs ? offset < other.offset : windowMs < other.windowMs;
+    boolean isBehind =
+        windowMs == other.windowMs ? offset < other.offset : windowMs < other.windowMs;
     return isBehind ? other : this;
   }
 

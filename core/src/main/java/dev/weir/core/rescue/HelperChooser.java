@@ -22,10 +22,12 @@ public final class HelperChooser<K> {
    *
    * @param partitions how many of its own it reads
    * @param rescues how many of others' it has been given
+   * @param zone empty if it names none
    */
-  public record Helper(double cpus, int partitions, int rescues, ReaderLoad workload) {
+  public record Helper(double cpus, int partitions, int rescues, ReaderLoad workload, String zone) {
     Helper plus(int moreRescues, double offsets) {
-      return new Helper(cpus, partitions, rescues + moreRescues, workload.plusBacklog(offsets));
+      return new Helper(
+          cpus, partitions, rescues + moreRescues, workload.plusBacklog(offsets), zone);
     }
   }
 
@@ -35,11 +37,18 @@ public final class HelperChooser<K> {
    */
   private static final double OWN_PARTITION_WEIGHT = 0.25;
 
+  /** A helper in another zone is asked once those nearby would have this much more to rescue. */
+  private static final double FAR_RESCUE_WEIGHT = 1.5;
+
+  /** A helper in the partition's zone is preferred while it needs no more of its free time. */
+  private static final double EASY_STRAIN = 0.6;
+
   private final RescueSchedule times;
   private final long nowMs;
   private final Map<K, Helper> helpers = new LinkedHashMap<>();
   private final double usualSpeed;
   private K last;
+  private String lastZone;
   private double givenToLast;
 
   /** Of helpers that are equally free, it chooses the first. */
@@ -52,9 +61,13 @@ public final class HelperChooser<K> {
   }
 
   /** For a silent reader's partition, whose size is not known: the one with fewest for its CPU. */
-  public Optional<K> forRescue(int partition) {
+  public Optional<K> forRescue(String zone) {
     Optional<K> chosen =
-        least(h -> (h.rescues() + 1 + OWN_PARTITION_WEIGHT * h.partitions()) / h.cpus());
+        least(
+            h ->
+                (h.zone().equals(zone) ? 1 : FAR_RESCUE_WEIGHT)
+                    * (h.rescues() + 1 + OWN_PARTITION_WEIGHT * h.partitions())
+                    / h.cpus());
     chosen.ifPresent(name -> give(name, 1, 0));
     return chosen;
   }
@@ -64,13 +77,15 @@ public final class HelperChooser<K> {
    * partial, so short ranges go to the same one until they make a round's work, or a quarter of
    * that after the close.
    */
-  public Optional<K> forRange(LentRange range) {
+  public Optional<K> forRange(LentRange range, String zone) {
     boolean hasEnded = nowMs >= times.schedule().endMs(range.windowMs());
     double workMs = (double) times.schedule().roundMs() / (hasEnded ? 4 : 1);
     if (last == null
+        || !zone.equals(lastZone)
         || givenToLast + (double) range.offsets()
             > workloadOf(helpers.get(last)).eventsPerMs() * workMs) {
-      last = least(helper -> strain(workloadOf(helper), range)).orElse(null);
+      last = freestFor(range, zone).orElse(null);
+      lastZone = zone;
       givenToLast = 0;
     }
     if (last != null) {
@@ -78,6 +93,15 @@ public final class HelperChooser<K> {
       give(last, 0, (double) range.offsets());
     }
     return Optional.ofNullable(last);
+  }
+
+  private Optional<K> freestFor(LentRange range, String zone) {
+    ToDoubleFunction<Helper> strain = helper -> strain(workloadOf(helper), range);
+    ToDoubleFunction<Helper> ifNear =
+        helper -> helper.zone().equals(zone) ? strain.applyAsDouble(helper) : Double.MAX_VALUE;
+    return least(ifNear)
+        .filter(name -> ifNear.applyAsDouble(helpers.get(name)) <= EASY_STRAIN)
+        .or(() -> least(strain));
   }
 
   /** The share of its free time, until the range is due, that its backlog would then take. */

@@ -17,9 +17,10 @@ import java.util.TreeMap;
  *
  * @param cpus what it offers for rescuing others; 0 if it must not be asked
  * @param checkpoints for each of its partitions, the last one that is saved
+ * @param zone empty if it names none. It is sent only with {@link Loans}.
  */
 public record ReadProgress(
-    String node, double cpus, Map<Integer, Checkpoint> checkpoints, Loans loans) {
+    String node, double cpus, Map<Integer, Checkpoint> checkpoints, Loans loans, String zone) {
 
   private static final int VERSION = 1;
 
@@ -43,6 +44,15 @@ public record ReadProgress(
     this(node, cpus, checkpoints, Loans.NONE);
   }
 
+  /** Of a node that names no zone. */
+  public ReadProgress(String node, double cpus, Map<Integer, Checkpoint> checkpoints, Loans loans) {
+    this(node, cpus, checkpoints, loans, "");
+  }
+
+  public ReadProgress in(String newZone) {
+    return new ReadProgress(node, cpus, checkpoints, loans, newZone);
+  }
+
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).text(node).real(cpus);
     write(checkpoints, out);
@@ -50,6 +60,7 @@ public record ReadProgress(
       loans.workload().write(out);
       out.flag(loans.reportsEveryRound());
       out.list(loans.lent(), LentRange::write).list(loans.borrowed(), LentRange::write);
+      out.text(zone);
     }
     return out.seal();
   }
@@ -60,7 +71,12 @@ public record ReadProgress(
   }
 
   private static ReadProgress read(WireReader in) {
-    return new ReadProgress(requireNonNull(in.text()), in.real(), checkpoints(in), loans(in));
+    return new ReadProgress(
+        requireNonNull(in.text()),
+        in.real(),
+        checkpoints(in),
+        loans(in),
+        in.hasMore() ? requireNonNull(in.text()) : "");
   }
 
   private static Loans loans(WireReader in) {

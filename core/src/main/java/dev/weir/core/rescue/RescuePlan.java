@@ -20,7 +20,12 @@ import java.util.TreeMap;
  * @param hasRoom whether all readers together can read everything, so that one may lend
  * @param leftByLenders the last checkpoints that silent lenders reported, by partition
  */
-public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom, List<Loan> loans, Map<Integer, Checkpoint> leftByLenders) {
+public record RescuePlan(
+    long madeMs,
+    Map<Integer, Task> tasks,
+    boolean hasRoom,
+    List<Loan> loans,
+    Map<Integer, Checkpoint> leftByLenders) {
 
   private static final int VERSION = 1;
 
@@ -85,7 +90,8 @@ public record RescuePlan(long madeMs, Map<Integer, Task> tasks, boolean hasRoom,
     long madeMs = in.number();
     Map<Integer, Task> tasks = tasks(in);
     return in.hasMore()
-        ? new RescuePlan(madeMs, tasks, in.flag(), in.list(RescuePlan::loan), ReadProgress.checkpoints(in))
+        ? new RescuePlan(
+            madeMs, tasks, in.flag(), in.list(RescuePlan::loan), ReadProgress.checkpoints(in))
         : new RescuePlan(madeMs, tasks);
   }
 

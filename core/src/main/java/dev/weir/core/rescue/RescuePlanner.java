@@ -59,6 +59,9 @@ public final class RescuePlanner {
   /** The round in which a node was given a range, until it is next heard. */
   private final Map<String, Long> askedInRound = new HashMap<>();
 
+  /** By partition: its last reader's zone, which is nearly always its leader's. */
+  private final Map<Integer, String> zones = new HashMap<>();
+
   private RescuePlan last = RescuePlan.NONE;
   private long settledBeforeMs;
   private long brokerSlowMs;
@@ -100,6 +103,7 @@ public final class RescuePlanner {
     long window = times.window(loggedMs);
     saved.values().removeIf(at -> at.windowMs() < window);
     saved.putAll(progress.checkpoints());
+    progress.checkpoints().keySet().forEach(partition -> zones.put(partition, progress.zone()));
     nodes.put(progress.node(), new Heard(progress, saved, round, loggedMs));
     askedInRound.remove(progress.node());
     boolean hasLent = book.hear(progress);
@@ -119,7 +123,7 @@ public final class RescuePlanner {
     book.assign(
         helpers::containsKey,
         range -> {
-          Optional<String> chosen = chooser.forRange(range);
+          Optional<String> chosen = chooser.forRange(range, zoneOf(range.partition()));
           chosen.ifPresent(node -> askedInRound.putIfAbsent(node, round));
           return chosen;
         });
@@ -153,7 +157,8 @@ public final class RescuePlanner {
           if (!isOverdue(node, nowMs)) {
             helpers.put(
                 node,
-                new HelperChooser.Helper(said.cpus(), said.checkpoints().size(), 0, workload));
+                new HelperChooser.Helper(
+                    said.cpus(), said.checkpoints().size(), 0, workload, said.zone()));
           }
         });
     return helpers;
@@ -204,7 +209,9 @@ public final class RescuePlanner {
     var chooser = new HelperChooser<>(alive, times, nowMs);
     orphaned.forEach(
         (partition, from) ->
-            chooser.forRescue(partition).ifPresent(n -> tasks.put(partition, new Task(n, from))));
+            chooser
+                .forRescue(zoneOf(partition))
+                .ifPresent(n -> tasks.put(partition, new Task(n, from))));
     return tasks;
   }
 
@@ -236,8 +243,16 @@ public final class RescuePlanner {
     book.lenders().stream()
         .filter(node -> nodes.containsKey(node) && isOverdue(node, nowMs))
         .forEach(
-            node -> nodes.get(node).saved().forEach((p, at) -> left.merge(p, at, Checkpoint::orFurther)));
+            node ->
+                nodes
+                    .get(node)
+                    .saved()
+                    .forEach((p, at) -> left.merge(p, at, Checkpoint::orFurther)));
     return left;
+  }
+
+  private String zoneOf(int partition) {
+    return zones.getOrDefault(partition, "");
   }
 
   /** The current round has only begun, so it does not count as missed. */

@@ -24,6 +24,7 @@ class LoanPlanningTest {
   private final RescuePlanner planner = new RescuePlanner(TIMES);
   private final Map<String, NodeLoans> nodes = new TreeMap<>();
   private final Map<String, ReaderLoad> workloads = new TreeMap<>();
+  private Map<String, String> zones = Map.of();
   private RescuePlan plan = RescuePlan.NONE;
   private boolean plannerIsAway;
   private long nowMs = window(0) + 1000;
@@ -40,6 +41,36 @@ class LoanPlanningTest {
     rounds(10);
     assertThat(plan.loans()).isEmpty();
     assertThat(nodes.values()).allMatch(node -> node.borrowed().isEmpty());
+  }
+
+  @Test
+  void aRangeStaysInItsZoneThoughANodeElsewhereIsFreer() {
+    zones = Map.of("0", "a", "1", "a", "2", "b");
+    start(1200, 600, 300);
+    nodes.get("0").saved(List.of(RANGE), List.of());
+    rounds(1);
+
+    assertThat(plan.loans()).containsExactly(new Loan("1", RANGE));
+  }
+
+  @Test
+  void aRangeLeavesAZoneThatHasNoTimeForIt() {
+    zones = Map.of("0", "a", "1", "a", "2", "b");
+    start(1200, 1100, 100);
+    nodes.get("0").saved(List.of(RANGE), List.of());
+    rounds(1);
+
+    assertThat(plan.loans()).containsExactly(new Loan("2", RANGE));
+  }
+
+  @Test
+  void aDeadNodeIsRescuedFromItsOwnZone() {
+    zones = Map.of("0", "b", "1", "a", "2", "a");
+    start(500, 500, 500);
+    nodes.remove("1");
+    rounds(70);
+
+    assertThat(plan.tasks().get(1).node()).isEqualTo("2");
   }
 
   @Test
@@ -151,7 +182,13 @@ class LoanPlanningTest {
       nodes.forEach(
           (name, node) -> {
             var loans = node.report(workloads.get(name), nowMs);
-            var report = new ReadProgress(name, 1, Map.of(Integer.parseInt(name), READING), loans);
+            var report =
+                new ReadProgress(
+                    name,
+                    1,
+                    Map.of(Integer.parseInt(name), READING),
+                    loans,
+                    zones.getOrDefault(name, ""));
             if (!plannerIsAway) {
               planner
                   .hear(ReadProgress.parse(report.toBytes()).orElseThrow(), nowMs)

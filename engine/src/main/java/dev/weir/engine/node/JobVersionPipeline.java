@@ -69,19 +69,20 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
       closers.push(context.start("vectors", new VectorWarmUp(cpu))::close);
     }
     if (!context.exact()) {
-      startRescue(offer.reads());
+      startRescue(offer);
     }
     capacity =
         new DecodeCapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
     closers.push(context.start("capacity", capacity)::abandon);
   }
 
-  private void startRescue(boolean reads) {
+  private void startRescue(GroupMembership.Offer offer) {
     closers.push(
         context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
-    if (reads) {
+    if (offer.reads()) {
       closers.push(new RescuePlanFollower(context, readerThreads)::close);
-      var progress = new ProgressSender(context, readerThreads, plans, this::isAvailable);
+      var progress =
+          new ProgressSender(context, offer.zone(), readerThreads, plans, this::isAvailable);
       closers.push(context.start("progress", progress)::close);
     }
   }

@@ -46,12 +46,13 @@ final class HelpByThread {
     for (int thread = 0; thread < threads.size(); thread++) {
       int own = threads.get(thread).arrivingPerMs() > 0 ? 1 : 0;
       helpers.put(
-          thread, new HelperChooser.Helper(1, own, rescuesOf(thread).size(), threads.get(thread)));
+          thread,
+          new HelperChooser.Helper(1, own, rescuesOf(thread).size(), threads.get(thread), ""));
     }
     var chooser = new HelperChooser<>(helpers, times, nowMs);
     long fresh = rescues.size() - (long) rescuerOf.size();
-    rescues.keySet().forEach(p -> rescuerOf.computeIfAbsent(p, x -> chooser.forRescue(p).get()));
-    ranges.forEach(r -> borrowerOf.computeIfAbsent(r.id(), id -> chooser.forRange(r).get()));
+    rescues.keySet().forEach(p -> rescuerOf.computeIfAbsent(p, x -> chooser.forRescue("").get()));
+    ranges.forEach(r -> borrowerOf.computeIfAbsent(r.id(), id -> chooser.forRange(r, "").get()));
     return fresh;
   }
 

@@ -19,6 +19,7 @@ public final class ProgressSender implements WorkerThread.Task {
   private static final int MOST_UNACKNOWLEDGED = 10;
 
   private final NodeContext context;
+  private final String zone;
   private final ReaderThreads readerThreads;
   private final Supplier<LatestSamplePlans> plans;
   private final BooleanSupplier isAvailable;
@@ -28,11 +29,13 @@ public final class ProgressSender implements WorkerThread.Task {
 
   public ProgressSender(
       NodeContext context,
+      String zone,
       ReaderThreads readerThreads,
       Supplier<LatestSamplePlans> plans,
       BooleanSupplier isAvailable) {
     this.isAvailable = isAvailable;
     this.context = context;
+    this.zone = zone;
     this.readerThreads = readerThreads;
     this.plans = plans;
     reporter = new ProgressReportTimer(new RescueSchedule(context.compiled().job()));
@@ -65,7 +68,7 @@ public final class ProgressSender implements WorkerThread.Task {
   }
 
   private Future<?> send() {
-    byte[] report = readerThreads.progress().toBytes();
+    byte[] report = readerThreads.progress().in(zone).toBytes();
     return context
         .producer()
         .send(context.record(context.topics().rescue(), TopicNames.RESCUE_PROGRESS, null, report));
