@@ -53,11 +53,30 @@ All are simulated. Steps were tried on the seeds that had failed, so the counts 
 |---|--:|--:|
 | `./weir simulate backlog --strikes 48`: struck, or next after a strike | 96 | 96 |
 | The same, a partition with twice a reader's load | 5 | 5 |
+| `./weir faults backlog --peak 4000000 --brokers 3 --parts strikes --strikes 12 --warm-up 20 --keep-seconds 12`, on 18 quiet cores: four readers of a whole core, 3.24M events/s | 24 | 24 |
+| `--parts hot --batch 1000 --keys none`, on 14 quiet cores. Kafka took only 1.2 times a reader's capacity of 0.96M events/s | 6 | 6 |
 | `./weir faults backlog --strikes 6`, on four crowded cores: four readers of 0.45 CPUs, two to a core | 12 | 10 |
 | The same, one partition at 1.3 times a reader's capacity, since the pump could send no more | 4 | 4 |
 
-The real run was of an earlier state of the code. Both of its misses followed three neighbours on a core that two readers shared, which left the cluster
-no room. It has not been run on whole cores.
+The crowded run was of an earlier state of the code. Both of its misses followed three neighbours on a core that two readers shared, which left the cluster
+no room. The quiet runs were made once each. In the first, the slowest result took 1.0 s, after a kill 1.6 s before a close.
+
+**Its load is on the light side.** Capacity is what a reader opens while it is overloaded, 1.35M events/s, and at 60% of that the readers still decoded nearly everything.
+
+**The pacing job has not had twice a core's load in one partition.** One sender, which waits for each acknowledgement, got 1.1 to 1.2M events/s into it, with keys or without.
+Whether the sender or the broker is the limit was not found out.
+
+## A lender that dies
+
+A range is known through two records: the report that names it, and the commit of the checkpoint beyond it. A lender could die with only one of them written.
+
+| Written | What followed | Now |
+|---|---|---|
+| The commit | Nobody read the range | Nothing is committed while a range waits for a plan to name it |
+| The report | The successor overlapped a helper's partial, which may hold older ranges too | The plan carries a silent lender's reported checkpoints, and a successor takes the further of the two |
+
+Naming a range only after its commit would add a trip to the coordinator, which refuses commits during a rebalance. Passing over just the lent range would leave
+the successor overlapping the lender's last partial in its other partitions. The simulator had shown neither case, since it commits in the step in which it saves.
 
 ## Wrong guesses
 
@@ -69,7 +88,9 @@ no room. It has not been run on whole cores.
 
 ## What is left
 
-- A lender that dies between saving a partial and committing its checkpoint leaves its successor to overlap a helper. The window is then flagged `missing_input`, and recounted.
+- Nothing is lent under `--exact`. There no planner runs, and a loan is given up 15 s after its cutoff, while such a window waits for ever. A helper also may skip, and
+  its times are counted from the deadline. All of that would need a second set of rules.
+- A node that is stopped in the tenth of a second after it has lent commits its checkpoint without having named the range. That was reasoned, and not seen.
 - A helper's reservoirs are sized like the busiest reader's, so sharing decodes more than the target needs.
 - A helper does not lend on, and a dead reader's hot partition goes to one rescuer, who samples it.
 - A lender whose round trips take 0.3 s needs 0.8 s to get a range to a helper.
