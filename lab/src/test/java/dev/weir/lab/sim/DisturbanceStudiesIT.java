@@ -8,9 +8,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * The two studies whose small forms meet or miss a goal of width by the luck of the seed. Every
- * other demand must hold on every seed. The goals of width must hold on the first, so that bounds
- * cannot grow unnoticed.
+ * The two studies that have goals of width, in small forms and on several seeds. Width is judged
+ * apart from their other demands, since it is no promise.
  */
 class DisturbanceStudiesIT {
 

@@ -53,9 +53,9 @@ class SharedBacklogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {6500, 5000, 4000})
+  @ValueSource(longs = {7500, 3000})
   void aLenderThatDiesWithItsCheckpointsUncommittedLosesNothing(long beforeCloseMs) {
-    SimulatedCluster cluster = cluster(12, 5, 0.25);
+    SimulatedCluster cluster = cluster(12, 4, 0.3);
     SimulatedNode lender = cluster.nodes().get(0);
     cluster.runUntil(CLOSE_MS - 9500);
     lender.cpuShare = 0.1;
@@ -64,9 +64,9 @@ class SharedBacklogTest {
       cluster.runUntil(cluster.elapsedMs() + SimulatedCluster.STEP_MS);
     }
     assertThat(lender.rescuer().loans().mayCommit()).as("It has just lent").isFalse();
-    lender.deafUntilMs = Long.MAX_VALUE; // Its reports still go out, and its commits do not.
     cluster.runUntil(cluster.elapsedMs() + 250);
     cluster.kill(lender);
+    cluster.group().rollBack(1); // Its last commit never arrived.
 
     assertLastWindowWhole(cluster);
   }
