@@ -106,6 +106,8 @@ class WindowsByArrivalIT {
       producer.flush();
 
       site.startNode("--exact", "--start", "earliest");
+      // After a slow start, the oldest window comes last.
+      site.awaitWindows(all -> all.stream().anyMatch(window -> window.windowStart() <= firstMs));
       List<WindowSummary> windows = site.awaitWindowsPast(nowMs);
 
       assertThat(windows.stream().filter(window -> window.events() > 0))
@@ -220,6 +222,8 @@ class WindowsByArrivalIT {
       // A slow start can publish windows before any end is read, and only such an end rules out a
       // loss.
       site.awaitWindows(all -> all.stream().anyMatch(window -> !window.cutByTimestamps()));
+      // The kill may come before a later boundary is cut, and a bill could not begin at that one.
+      long fromMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
       site.awaitWindowsPast(System.currentTimeMillis());
       node.kill();
       long racedMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
@@ -234,7 +238,7 @@ class WindowsByArrivalIT {
           site.awaitWindows(all -> all.stream().anyMatch(window -> window.events() == 10));
       long toMs = windows.stream().mapToLong(WindowSummary::windowStart).max().orElseThrow();
 
-      assertThat(site.run("recount", "--from", racedMs, "--to", toMs + Site.WINDOW_MS))
+      assertThat(site.run("recount", "--from", fromMs, "--to", toMs + Site.WINDOW_MS))
           .contains("\"c\",\"eu\",10,10,");
     }
   }
