@@ -33,3 +33,18 @@ what the other groups show: their pooled variance for each unit of the sum, and 
 of any such group. Leaving those open would have made every small group a contender for every top N.
 
 Ratios use interval arithmetic on their two sums, at a Bonferroni confidence. A linearised bound would be under half as wide, and is the next thing to build.
+
+## Measured
+
+`AdHocSampleTest` has seven kinds of traffic: even, hashed keys, batches of one campaign, rare such batches, a Pareto tail of index 1.2, rare dear events, and campaigns that
+come and go. With 60 seeds, after 20 and 100 of about 780 rounds, bounds held 98.2 to 100% for sums and counts and 97.9 to 100% for a signed sum. So they are wider than they need be.
+No allowance was taken out to see what it gains by itself.
+
+[The manual](../docs/ad-hoc-queries.md#how-fast) has the figures for 100 million events. The aim was ±2% in 5 s on two cores. Two runs of three met it, and the first read half as much and
+gave ±3.2%. The machine's load average was over 55 throughout. Of 100 seeds at 42 rounds, 98 were within ±2%, and no estimate was off by more than 1.9%.
+
+The roofline is far off. A full read cost 1.7 µs of CPU an event, so two cores could read 6 million events in 5 s, and the cold process read 0.7 to 1.6 million. Starting and compiling
+presumably take the rest, but no profile was made. The next things to try are the node's archive of classes, and the vector decoder that `weir recount` trains.
+
+**A wrong guess.** A deleted start seemed to show as the first match being a partition's oldest record. On a `CreateTime` topic the oldest may be a late record from before the range, and a
+test that trimmed there got a short answer with no refusal. Nothing is left in the log to tell, so the manual states that limit.
