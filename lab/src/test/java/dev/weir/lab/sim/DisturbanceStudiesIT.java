@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The two studies that have goals of width, in small forms and on several seeds. Width is judged
@@ -57,6 +58,15 @@ class DisturbanceStudiesIT {
     assertThat(Stream.concat(rescues.stream(), stragglers.stream()))
         .flatMap(run -> run.linesThatBegin(TOO_WIDE))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-11, delay and loss on a link near a close leave input unread",
+      withExceptions = AssertionError.class)
+  void aLinkThatDelaysAndLosesPacketsNearACloseLeavesNoInputMissing() {
+    assertAtWorstTooWide(
+        StudyRun.of("stragglers --disturbances 6 --seed 9 --parts disturbances --keys hashed"));
   }
 
   private static void assertAtWorstTooWide(StudyRun run) {
