@@ -47,4 +47,5 @@ The roofline is far off. A full read cost 1.7 µs of CPU an event, so two cores 
 presumably take the rest, but no profile was made. The next things to try are the node's archive of classes, and the vector decoder that `weir recount` trains.
 
 **A wrong guess.** A deleted start seemed to show as the first match being a partition's oldest record. On a `CreateTime` topic the oldest may be a late record from before the range, and a
-test that trimmed there got a short answer with no refusal. Nothing is left in the log to tell, so the manual states that limit.
+test that trimmed there got a short answer with no refusal. It now asks for as many older records as a missed boundary's cut does, and refuses an emptied partition, which dates nothing.
+A longer run of late records at the log's very start would still deceive both.

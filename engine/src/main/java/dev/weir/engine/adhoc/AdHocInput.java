@@ -4,6 +4,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.adhoc.OffsetStretch;
+import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.Sources;
@@ -125,15 +126,20 @@ public final class AdHocInput implements Sources.Numbering {
     for (int number = 0; number < all.size(); number++) {
       TopicPartition partition = all.get(number);
       TimeSearch.Found first = firsts.get(partition);
+      long start = starts.get(partition);
       if (first != null) {
         long end =
             beyond.containsKey(partition) ? beyond.get(partition).offset() : ends.get(partition);
-        long from = Math.max(first.offset(), starts.get(partition));
+        long from = Math.max(first.offset(), start);
         isHeldBack |= end > Math.max(from, visible.get(partition));
         stretches.add(new OffsetStretch(number, from, Math.min(end, visible.get(partition))));
-        if (from > 0 && from == starts.get(partition)) {
+        // It takes several older records to date the deleted ones, if any of them may be late.
+        long needed = isStampedByBrokers(number) ? 1 : BoundaryOffsetSearch.NEIGHBOURS;
+        if (start > 0 && from - start < needed) {
           retainedFromMs = Math.max(retainedFromMs, first.stampMs() + 1);
         }
+      } else if (start > 0 && start == ends.get(partition)) {
+        retainedFromMs = Math.max(retainedFromMs, System.currentTimeMillis());
       }
     }
     return new Located(

@@ -84,9 +84,14 @@ class QueryAndRemoveIT {
       assertThat(admin.listTopics().names().get())
           .noneMatch(topic -> topic.startsWith(site.topics().namespace() + "."));
 
-      var trim = Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(25_001));
-      admin.deleteRecords(trim).all().get();
-      MistakesIT.assertExplained(query(site, fromMs, toMs, total), "may have deleted");
+      // The oldest record that is left is from before the range, then in it, and then there is
+      // none.
+      for (long offset : List.of(25_000L, 25_001L, -1L)) {
+        var trim =
+            Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(offset));
+        admin.deleteRecords(trim).all().get();
+        MistakesIT.assertExplained(query(site, fromMs, toMs, total), "may have deleted");
+      }
     }
   }
 
