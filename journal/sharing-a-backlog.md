@@ -66,6 +66,35 @@ no room. The quiet runs were made once each. In the first, the slowest result to
 **The pacing job has not had twice a core's load in one partition.** One sender, which waits for each acknowledgement, got 1.1 to 1.2M events/s into it, with keys or without.
 Whether the sender or the broker is the limit was not found out.
 
+### With other features
+
+These ran on real processes on eight cores, each with a change of job half-way. A group column made of nested `SHA256` calls slows a reader enough for one partition to overfill it.
+Every replay gave the same rows, digit for digit.
+
+| Run | Windows | `weir verify` |
+|---|---|---|
+| One partition at 100,000 events/s, which is 1.4 to 1.9 cores' work, on a node with `--cpus 4` | The first two with events skipped some. The other five were exact, and 40% of all events were lent | Passed |
+| Two sources by arrival, a followed table that changed every 3 s, and three readers. The busiest was stopped for 72% of the time in three windows, and killed in the last of them | The first with events skipped some. The other six were exact | Passed |
+| The first, at 170,000 events/s, which is 85% of the node | All skipped, since room came and went | It found only a last window missing, for which the rig had stopped the nodes too soon |
+| Both much the same, on a machine at five times its cores' load | All with much input skipped. One missed 2.5% of its input, flagged, when the only node was paused for a second just before the job changed | Passed |
+
+The table's topic was never away, so no cursor was parked for long.
+
+### What a calm cluster pays
+
+Two readers and a merger of each build read the same 20,000 events/s at the same time, on crowded cores. These are cores used, compilers left out, over three spans of 40 s.
+
+| | Before | With lending |
+|---|--:|--:|
+| A reader | 0.057 (0.053-0.063) | 0.059 (0.052-0.066) |
+| The merger | 0.044 (0.041-0.048) | 0.044 (0.040-0.048) |
+
+### The goal of width (KNOWN-11)
+
+`stragglers --disturbances 12 --parts disturbances` met it on seeds 1 to 10, and `rescue --faults 8` on 1 to 7. Seeds 4 and 7 to 10 of the first, and 5 to 7 of the second, were tried only after the last change.
+`stragglers` was not run at its defaults, where it used to miss that goal. Seeds 8 and 9 share a run that fails another demand: a link begins to delay and lose packets 0.3 s
+before a close, and the window misses input. The build before lending fails there too. KNOWN-11 now names that case.
+
 ## A lender that dies
 
 A range is known through two records: the report that names it, and the commit of the checkpoint beyond it. A lender could die with only one of them written.
@@ -77,6 +106,8 @@ A range is known through two records: the report that names it, and the commit o
 
 Naming a range only after its commit would add a trip to the coordinator, which refuses commits during a rebalance. Passing over just the lent range would leave
 the successor overlapping the lender's last partial in its other partitions. The simulator had shown neither case, since it commits in the step in which it saves.
+With the last commit taken away, one of six times of death failed `SharedBacklogTest` without the plan's checkpoints, and none with them. A first test, in which
+the lender only went deaf, passed either way.
 
 ## Wrong guesses
 
