@@ -1,6 +1,6 @@
 # Recounts were given up, and a change was lost, on the word of a deposed leader
 
-**How it showed.** Found by a tester of faults, who cut one broker off from the others while clients could reach them all. Windows got a final recount record
+**How it showed.** Found by a trial of faults, which cut one broker off from the others while clients could reach them all. Windows got a final recount record
 with `no_decision`, though every decision was in the log, so their totals stayed open. And `weir apply` of an earlier file exited 0 and changed nothing.
 
 **Cause.** A leader that was deposed without knowing it goes on serving its old end. Both took the absence of a record before that end for proof: of the window's

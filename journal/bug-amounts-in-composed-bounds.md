@@ -1,6 +1,6 @@
 # A composed breakdown put other campaigns' amounts into a row's `high`
 
-Two ways were found by a tester of clients, and three by reading, while fixing those.
+Two ways were found by a trial of clients, and three by reading, while fixing those.
 
 **How it showed.** One campaign spent 2,333,319 on values that are too long to get a row. After a pane with missing input, or after any
 change of the job, another campaign's token read that figure off the `high` of its own rows.

@@ -1,6 +1,6 @@
 # `AND` did not guard a division
 
-**How it showed.** Found by a tester of clients. With `views` optional, `CASE WHEN views <> 0 AND cost / views > 5` made events with no views invalid for
+**How it showed.** Found by a trial of clients. With `views` optional, `CASE WHEN views <> 0 AND cost / views > 5` made events with no views invalid for
 all queries. Another query's total and bill were exactly 600 for a truth of 1,000.
 
 **Cause.** Calcite's code evaluates every operand of `AND` and `OR` before it combines them, unless none can be null and it happens to inline them.

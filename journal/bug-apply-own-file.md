@@ -1,6 +1,6 @@
 # `weir apply` refused the file that its job already had
 
-Found by a tester of the fixes.
+Found by a trial of the fixes.
 
 **How it showed.** After an upgrade, a script that applies the job's file on every release failed, if only the newer rules refuse that file. Nodes started with it.
 

@@ -1,6 +1,6 @@
 # An Avro schema with a hyphen in its namespace could not be read
 
-Found by a tester of clients and queries.
+Found by a trial of clients and queries.
 
 **How it showed.** A schema in the namespace `my-db.public` did not parse, so all its events would have been invalid.
 

@@ -1,6 +1,6 @@
 # Producers' timestamps placed cuts too early
 
-COMPOSE-7, INPUT-12, AUDIT-8, KNOWN-17. Found by testers of input and of composed windows, and by the check of promises.
+COMPOSE-7, INPUT-12, AUDIT-8, KNOWN-17. Found by trials of input and of composed windows, and by the check of promises.
 
 **How it showed.** A producer's clock was ahead and no node saw one boundary. The windows around it were `input_lost` and
 could never be billed, though the log was whole. And three records from the future put 10,000 of yesterday's in a new job's first window.

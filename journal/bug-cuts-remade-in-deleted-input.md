@@ -1,6 +1,6 @@
 # By arrival, windows whose cuts and input were both lost were recounted as exact zeros
 
-**How it showed.** A tester of the fixes to the input let a node read 12 s of input with no merger running, and then deleted the input's records and the cuts topic.
+**How it showed.** A trial of the fixes to the input let a node read 12 s of input with no merger running, and then deleted the input's records and the cuts topic.
 The results came from the partials and were right. Their recounts, the total and the bill were an exact 0, for 20,000 events.
 
 **Cause.** With no decision to restore them from, all the cuts were made again [just before the log's start](bug-deleted-while-uncut.md), which is beyond every offset that those results covered.

@@ -1,6 +1,6 @@
 # `TIMESTAMPDIFF` from a `DATE` gave 91 billion days, and a `TIME` hid its milliseconds
 
-Found by a tester of clients and queries, who compared expressions with Flink 2.2.1.
+Found by a trial of clients and queries, which compared expressions with Flink 2.2.1.
 
 **How it showed.** `TIMESTAMPDIFF(DAY, DATE '2027-01-01', ts)` was 91,204,920,504 for 5, and `FLOOR(CAST(ts AS DATE) TO HOUR)` was 1970-01-01. `CAST(ts AS TIME) <= TIME '16:59:59'` left out
 16:59:59.250, which Weir prints as 16:59:59. Spend that was filtered by these was billed as 0 for 1000. `TRY_CAST('25:61:00' AS TIME)` was 26:01:00.

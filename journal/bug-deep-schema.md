@@ -1,6 +1,6 @@
 # A deeply nested Protobuf schema ended the node
 
-**How it showed.** Found by a tester of clients. One event named a registered schema with 5,000 nested messages, and its reader died of a `StackOverflowError`.
+**How it showed.** Found by a trial of clients. One event named a registered schema with 5,000 nested messages, and its reader died of a `StackOverflowError`.
 
 **Cause.** The parser called itself for each nested type and each import, as the registry's client did for each reference, and Google's library does for each part of a package's name.
 

@@ -1,6 +1,6 @@
 # By arrival, input that was deleted before it was cut was billed as nothing
 
-**How it showed.** A tester of operations stopped the nodes and let retention take 25 s of later input. A bill over 3,000 acknowledged events was then 0, with exit 0.
+**How it showed.** A trial of operations stopped the nodes and let retention take 25 s of later input. A bill over 3,000 acknowledged events was then 0, with exit 0.
 If the job was changed during the stop, the new version also published those windows as exact zeros.
 
 **Cause.** Every missed boundary in the deleted stretch was cut at the log's start. That put all the lost offsets in the first window, and proved the others empty.
@@ -8,11 +8,11 @@ If the job was changed during the stop, the new version also published those win
 **Fix.** A job's first cut was already put one offset before the log's start, so that whoever reads from it meets the loss. Now every cut by timestamps is, if it falls at the log's start and
 no earlier cut or reader has placed the offsets before that.
 
-A tester of this fix then got the same empty bill, and exact zeros as results, when the log began with a marker or a late event, so that the boundaries fell just past its start.
+A trial of this fix then got the same empty bill, and exact zeros as results, when the log began with a marker or a late event, so that the boundaries fell just past its start.
 Now the first missed boundary after a loss is moved back wherever it falls, and so is each that falls with it. 
-A second tester got round that with one late event whose stamp lay inside the stop, so every boundary within five records of the start is now moved back too.
+A second trial got round that with one late event whose stamp lay inside the stop, so every boundary within five records of the start is now moved back too.
 By reading, a longer run of such events got round that, so a run that would leave the next window empty is now not believed either, however long it is (`DeletedStretch`).
-A tester of the older fixes got exact zeros from a job that starts in the past, on a log that began with a marker or one late event. The five records now hold for such a job too,
+A trial of the older fixes got exact zeros from a job that starts in the past, on a log that began with a marker or one late event. The five records now hold for such a job too,
 and a marker that was written after its first boundary dates nothing.
 
 **Why no rule is sound (INPUT-14).** Take two histories. In one, events arrive until noon and are deleted, and then a producer sends what it had buffered since eleven. In the other, those
@@ -29,10 +29,10 @@ never met the loss. After a cut by timestamps it now fetches once.
 
 **Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`, and `DeletedStretchTest`, where one is expected to fail.
 
-**A slow start passed for a start in the past,** as a tester of that last rule found: a new job with three old events on a quiet partition had six windows refused.
+**A slow start passed for a start in the past,** as a trial of that last rule found: a new job with three old events on a quiet partition had six windows refused.
 The first window is now compared with the node's launch, and not with the time of the cut.
-That missed every job with a composed query, whose first window is a lead-in before the launch: a tester of the operator's tools saw 11 windows refused. The lead-in is now allowed for.
+That missed every job with a composed query, whose first window is a lead-in before the launch: a trial of the operator's tools saw 11 windows refused. The lead-in is now allowed for.
 `WindowsByArrivalIT.aFewOldEventsCostANewJobWithALeadInNothing` failed without that.
 
-A tester of that found a wrong answer in it: one late event, the oldest that was left, hid a deletion inside the lead-in, and six windows were exact with 1,651 of 4,154 events.
+A trial of that found a wrong answer in it: one late event, the oldest that was left, hid a deletion inside the lead-in, and six windows were exact with 1,651 of 4,154 events.
 A few old events are now believed only if no event is stamped in the lead-in (`oneLateEventHidesNoLossInANewJobsLeadIn`). What is left is part of INPUT-14.

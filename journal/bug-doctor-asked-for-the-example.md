@@ -1,6 +1,6 @@
 # `weir doctor` asked for the example's topic
 
-**How it showed.** A tester of operators' tools ran it under the documented ACLs, for a job on another topic. It logged an error about `impressions` each second.
+**How it showed.** A trial of operators' tools ran it under the documented ACLs, for a job on another topic. It logged an error about `impressions` each second.
 
 **Cause.** It looks for dead brokers before it reads the job, which may be unreadable. For that look it guessed the input's name, and so never watched the real one.
 

@@ -1,6 +1,6 @@
 # `--exact` gave windows up
 
-PUBLISH-12, found by a tester of publishing, and AUDIT-6, found by the check of promises.
+PUBLISH-12, found by a trial of publishing, and AUDIT-6, found by the check of promises.
 
 **How it showed.** Behind an open transaction in one partition, 23 of 50 results had `missing_input`
 (`publish/exact_gives_up`). With all readers down for 30 s, four windows were published nearly empty.

@@ -18,8 +18,8 @@ request as one whose events expired last week. Retention's setting is no proof, 
 A span has room for one doubt, and a stamp from the future once hid this one. The reader now reports two spans
 (`aStampFromTheFutureDoesNotHideThatAWindowsStartWasDeleted`).
 
-**A bill that began while no node ran** was refused too, as a tester of operations found: only the window just before could prove its start. It now also looks at the last decisions that were made
-(`BillTest.aRunThatBeginsInAStop…`). That tester also found that `weir verify` checked nothing on such a topic (INPUT-13). It now dates the last deleted event by the cuts, or by its acknowledgement
+**A bill that began while no node ran** was refused too, as a trial of operations found: only the window just before could prove its start. It now also looks at the last decisions that were made
+(`BillTest.aRunThatBeginsInAStop…`). That trial also found that `weir verify` checked nothing on such a topic (INPUT-13). It now dates the last deleted event by the cuts, or by its acknowledgement
 (`InputTopicReaderTest`, `InputCensusTest.anIdlePartitionSpoilsNoWindow…`). With neither it still checks nothing. The decisions could date it, but the verifier takes no offsets from what it judges.
 
 **Cost.** None for nodes. The doubt is a new value in the place of a flag, which an older merger reads as a loss, as before.

@@ -1,6 +1,6 @@
 # An export repeated a shard after partitions were added to its topic
 
-Found by a tester of the fixes, by reading.
+Found by reading the fixes.
 
 **How it showed.** After partitions were added, an export was restarted twice, and one shard had no new row in between. That shard was exported again from its start.
 

@@ -1,6 +1,6 @@
 # A restarted export turned to another query, or refused its own
 
-**How it showed.** Found by a tester of clients. After a query was added at the top of the job file, an export with no `--query` copied that one from its next
+**How it showed.** Found by a trial of clients. After a query was added at the top of the job file, an export with no `--query` copied that one from its next
 restart on, and 8 of 12 windows never reached its topic. With `--query`, it refused to start once a change had removed the query, though results were still to be copied.
 
 **Cause.** It looked its query up in the job's latest version alone.

@@ -1,6 +1,6 @@
 # An export kept a short recount after stragglers
 
-**How it showed.** Found by a tester of clients, by reading. When stragglers came after a window's recount, gateways used the correction, but a
+**How it showed.** Found by a review of clients, by reading. When stragglers came after a window's recount, gateways used the correction, but a
 database kept the short figure as exact.
 
 **Cause.** `weir export` did not read `<namespace>.corrections`.

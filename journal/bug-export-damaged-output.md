@@ -1,6 +1,6 @@
 # A restarted export repeated rows if its own last batch was damaged
 
-**How it showed.** Found by a tester of the fixes to commits. One byte of the output's last batch was flipped on its leader. After a restart
+**How it showed.** Found by a trial of the fixes to commits. One byte of the output's last batch was flipped on its leader. After a restart
 a sink had that batch's rows twice.
 
 **Cause.** An export goes on from its last row. It passed over the damage, took an earlier row for the last, and let that overrule its group's offsets.

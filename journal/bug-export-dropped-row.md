@@ -1,6 +1,6 @@
 # A row that a second correction dropped stayed in the table (EXPORT-1)
 
-Found by a tester of the fix for [corrections](bug-export-corrections.md).
+Found by a trial of the fix for [corrections](bug-export-corrections.md).
 
 **How it showed.** Under `HAVING` or a top-N, a window that was corrected twice had rows of both corrections.
 

@@ -1,6 +1,6 @@
 # A new export without `--query` took over another query's
 
-Found by a tester of the fix for [a change of the first query](bug-export-changes-query.md), by reading.
+Found by a review of the fix for [a change of the first query](bug-export-changes-query.md), by reading.
 
 **How it showed.** One export named a query that had been the job's first. A new one without `--query` took that topic for its own, fenced the other, and never exported the present first query.
 

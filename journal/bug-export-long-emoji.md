@@ -1,6 +1,6 @@
 # One long name stopped `weir export` for good
 
-**How it showed.** Found by a tester of clients. One event had a campaign name of 400 kB of emoji. From its recount on, the export started
+**How it showed.** Found by a trial of clients. One event had a campaign name of 400 kB of emoji. From its recount on, the export started
 again every second, exported nothing, and never said why.
 
 **Cause.** A recount's row may have a million bytes, with four for an emoji. The export wrote it again with twelve, which was more than its

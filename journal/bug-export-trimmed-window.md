@@ -1,6 +1,6 @@
 # An export gave a window as whole when retention had taken most of its rows
 
-**How it showed.** Found by a tester of clients. A new export of a job that was older than its retention wrote a `window` row for 6,560 groups after about 1,870 rows.
+**How it showed.** Found by a trial of clients. A new export of a job that was older than its retention wrote a `window` row for 6,560 groups after about 1,870 rows.
 The PostgreSQL view then said that 30 of 41 campaigns had spent exactly 0.
 
 **Cause.** A result is several batches, so the log can begin inside one. The export counted a window's rows only after a damaged batch.

@@ -3,7 +3,7 @@
 **How it showed.** Skipped offsets are taken to be like those that were read. If a topic's first transaction was a large abort, and readers skipped all of it, counts
 were too high: 67% of rows held in the test. [An earlier fix](bug-rare-events.md) allowed for an abort once any marker had been read.
 
-**Who found it.** The independent review of `b3d01f95`.
+**How it was found.** The independent review of `b3d01f95`.
 
 **Cause.** A fetch tells only of the transactions among the offsets that it returns.
 

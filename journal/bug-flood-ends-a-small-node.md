@@ -1,6 +1,6 @@
 # Recounting a flood of names ended a small node, and ignored `--cpus`
 
-Found by a tester of recounts, the second half by reading.
+Found by a trial of recounts, the second half by reading.
 
 **How it showed.** A node with `-Xmx256m` ran out of memory soon after 600,000 names, while it recounted them.
 

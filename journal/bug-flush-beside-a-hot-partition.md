@@ -4,7 +4,7 @@
 campaigns' events to partition 0. After eight exact windows came a burst, of which 85% was skipped. On a real node 310 of 434 rows held, at a stated 95%. In four windows none
 did: `high` was 5% above the estimate, and the truth about double. No fault is needed.
 
-**Who found it.** A tester of bounds. Writing its test showed that a flush of 60 events does it too, if it comes just as a reader begins a partial.
+**How it was found.** A trial of bounds. Writing its test showed that a flush of 60 events does it too, if it comes just as a reader begins a partial.
 
 **Cause.** Beside a hot partition, `KeyPartitioningDetector` takes keys for spread once strays are over a tenth of the other partitions' events, and then gives their share as 0.
 So no window that read the flush taught anything, and one that skipped it seemed perfectly hashed. A small flush looks large because a partial counts a stratum's events in the partition of its first one.
@@ -25,7 +25,7 @@ On a real node, 434 of 434 rows then held, and 464 of 465 after the last change 
 
 **Cost.**
 
-- A window in which runs of strays make hashed keys seem spread now also allows for a batch of them: in a tester's run, one arm grew from 1.4% to 2.6%. Such windows have method 19, which no earlier release wrote.
+- A window in which runs of strays make hashed keys seem spread now also allows for a batch of them: in a trial's run, one arm grew from 1.4% to 2.6%. Such windows have method 19, which no earlier release wrote.
 - Where there is such a flush, the rows of a window that skips it are flagged, with arms of 40% to several times a small group. If the flush has stopped, so are those of a burst in the next minute or two.
 - Jobs with hashed keys and no strays are the same to the digit, and so were the simulated ones with evenly spread keys. Of 90 cells with two or three partitions, uneven or in runs, or with partly keyed
   input, 13 changed. Their median arms were already over 100%. Twelve grew by under 3% of that, and one by a quarter.

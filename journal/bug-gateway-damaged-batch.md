@@ -1,6 +1,6 @@
 # A gateway lost a result that was damaged on one replica
 
-Found by a tester of the fixes to commits.
+Found by a trial of the fixes to commits.
 
 **How it showed.** A batch of results was damaged on its leader's disk. A gateway counted that window as missing, while `weir export` and `weir tail` read it from a follower.
 

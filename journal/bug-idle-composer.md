@@ -1,6 +1,6 @@
 # A power cut in a composer's last transaction hid all later results
 
-Found by a tester of power cuts and changes of job.
+Found by a trial of power cuts and changes of job.
 
 **How it showed.** A change removed the job's last composed query, and brokers that did not flush `__transaction_state` lost power in the composer's last transaction. No later
 result of shard 0 could be read until a node was restarted: two runs of two.

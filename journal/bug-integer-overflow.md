@@ -1,6 +1,6 @@
 # Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal
 
-**How it showed.** A tester of clients found that `CASE WHEN f THEN 1000000 ELSE 0 END * 10000`, or a `TIMESTAMPDIFF` of 25 days in milliseconds, made
+**How it showed.** A trial of clients found that `CASE WHEN f THEN 1000000 ELSE 0 END * 10000`, or a `TIMESTAMPDIFF` of 25 days in milliseconds, made
 a valid event invalid. Trying more cases while fixing that showed a wrong answer with no flag: `CHAR_LENGTH(u) * 2000000000 * 200 * 1.5` was
 1704124416 for two characters, and `(b + 9223372036854775807) * 1.0` was negative.
 

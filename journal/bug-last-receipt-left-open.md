@@ -1,6 +1,6 @@
 # A publisher that died just after a version's last commit hid the next version's results
 
-Found by a tester of power cuts and changes of job.
+Found by a trial of power cuts and changes of job.
 
 **How it showed.** The publisher was killed while the receipt of a version's last result was open. Consumers saw the next two windows 11 and 6 s after their close: three runs of three. Both were marked late.
 
@@ -10,7 +10,7 @@ Found by a tester of power cuts and changes of job.
 
 **Cost.** Two requests for each shard at a change of job. A live publisher that takes over 2 s for that receipt loses it, and its result may be marked late.
 
-**Test.** `LastTransactionIT`, and the tester's script by hand.
+**Test.** `LastTransactionIT`, and the trial's script by hand.
 
-**Composers.** The same tester saw by reading that a composer's last receipt is left alike, if the next version has no composed query. A composer of results that runs out of work
+**Composers.** Reading the code showed that a composer's last receipt is left alike, if the next version has no composed query. A composer of results that runs out of work
 now makes the same check in the background, half a second later, until it has passed once. A live leader that is fenced by it claims again when it next has work (`IdleComposerIT`).

@@ -1,6 +1,6 @@
 # With `--exact` on mergers only, a version's last windows could wait for ever
 
-Found by reading, by a tester of the commit. It came with the fix for [KNOWN-21](bug-exact-gives-up.md).
+Found by reading the commit. It came with the fix for [KNOWN-21](bug-exact-gives-up.md).
 
 **Cause.** Such a merger waits for readers to fill a gap. Readers without the flag never did, so it gave up once one was 30 windows ahead. None gets that far beyond
 a version's end, so the window, and every composed window after it, stayed unpublished.

@@ -4,7 +4,7 @@ Found by the independent review of `b3d01f95` and by the check of promises.
 
 PUBLISH-2b, PUBLISH-2c, COMPOSE-15, AUDIT-4, AUDIT-7 and KNOWN-14.
 
-**How it showed.** Testers of publishing and of composed windows found it, and so did the check of promises.
+**How it showed.** Trials of publishing and of composed windows found it, and so did the check of promises.
 Results that said `"late":false` reached consumers up to seconds after their deadline: when a broker
 stalled inside the commit (`publish/commit_stalled`), when followers stalled after the marker was stamped, and with no fault
 behind the composer's open transaction (`publish/held_behind_composer`, `compose/plain_held_back`). In the last two,

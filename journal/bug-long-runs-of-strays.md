@@ -3,7 +3,7 @@
 **How it showed.** Keys are hashed, and a second producer sends runs of 100 or 400 events of small campaigns to a hot partition, which is then skipped. In the simulator
 as few as 87% of rows held, and fewer of the unflagged ones, though every calm window had such runs. No real run has shown it.
 
-**Who found it.** A tester of [the fix for shorter runs](bug-runs-of-strays.md).
+**How it was found.** A trial of [the fix for shorter runs](bug-runs-of-strays.md).
 
 **Cause.** Each window was judged alone. There, a run that outnumbers its stratum's own events looks like the stratum's home, or makes it look spread, so its length
 was not learned. And beside one hot partition, a few runs make all keys seem spread, which turned the allowance for strays off in just the windows that had read one.

@@ -1,6 +1,6 @@
 # By arrival, a stop that lost both the cuts and the input was billed as zero
 
-**How it showed.** A tester of the fixes to the input stopped a job, wrote 16 s more, created the input topic again and deleted the cuts topic.
+**How it showed.** A trial of the fixes to the input stopped a job, wrote 16 s more, created the input topic again and deleted the cuts topic.
 The stop's windows were published as exact zeros, and a bill for 3,000 events was empty, with exit 0.
 
 **Cause.** [Restoring the cuts](bug-lost-cuts.md) passed over every decision about another topic id. So nothing was restored, and the new topic was taken for the job's first.

@@ -3,7 +3,7 @@
 A composed window is added up from *panes*, short windows that mergers write to the topic `panes`. The coordinator of recounts reads that topic to learn
 what needs a recount, and writes exact panes to `pane-recounts`. A second composer adds those up.
 
-**How it showed.** A tester of operators' tools deleted `pane-recounts` and `composer-snapshots` while the node was stopped. No composed window was recounted
+**How it showed.** A trial of operators' tools deleted `pane-recounts` and `composer-snapshots` while the node was stopped. No composed window was recounted
 again, not even those of later bursts. With `panes` deleted instead, the open windows were given up as `no_decision`. The input was whole both times.
 Reading, while fixing that, showed a third case: a pane that is deleted before the coordinator reads it never gets a recount, nor do the job's plain windows in it.
 

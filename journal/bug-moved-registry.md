@@ -1,6 +1,6 @@
 # A bill hung for ever after the schema registry moved
 
-**How it showed.** Found by a tester of clients. The job was changed to a registry's new address, and the old one was shut down. `weir recount` of any
+**How it showed.** Found by a trial of clients. The job was changed to a registry's new address, and the old one was shut down. `weir recount` of any
 earlier time never ended.
 
 **Cause.** Each window is read with its own version's address, and a saved copy was used only once the registry had said that it has no such schema.

@@ -1,6 +1,6 @@
 # By arrival, time that was lost with the input topic passed for empty
 
-**How it showed.** A tester of operations created the input again while no node ran. A bill over that time exited 0 with no rows, for 3,000
+**How it showed.** A trial of operations created the input again while no node ran. A bill over that time exited 0 with no rows, for 3,000
 acknowledged events. If the new topic's first record had an old timestamp, the node also published those windows as exact zeros.
 
 **Cause.** The new topic's missed boundaries were cut at offset 0 like any others, and nothing recorded a loss. Only a starting merger

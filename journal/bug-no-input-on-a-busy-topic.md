@@ -1,6 +1,6 @@
 # `weir status` said that a busy topic held no events
 
-Found by a tester of the operator's tools.
+Found by a trial of the operator's tools.
 
 **How it showed.** With no fault, 7 of 10 runs of `weir status` raised `no_input` on a flushed partition that took 2,000 events a second.
 

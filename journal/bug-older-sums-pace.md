@@ -1,6 +1,6 @@
 # A gateway that loaded an older build's sums gave another pace (GATEWAY-23)
 
-Found by a tester of upgrades.
+Found by a trial of upgrades.
 
 **How it showed.** After an upgrade, one gateway had open windows among its `uncounted_windows` and another had not. Bots that asked the first held until the recounts.
 

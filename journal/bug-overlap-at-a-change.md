@@ -12,7 +12,7 @@ query as Flink defines it, and composers, gateways, bills and `verify` all find 
 **Cost.** A node that is started with such a file says why it is not in force, and waits for the `apply`. A change that lengthens windows in event time and their `lateness` at once can
 overlap too, and must then be made in two steps.
 
-**Why that refusal is right.** A tester of the fixes found that the last release accepts a change from windows and a lateness of 10 s to a minute of each. It does not answer it rightly. The new version's
+**Why that refusal is right.** A trial of the fixes found that the last release accepts a change from windows and a lateness of 10 s to a minute of each. It does not answer it rightly. The new version's
 panes are a minute long, so the boundary is on a minute. The old one publishes the windows that have closed by then, which end up to 10 s before it. The first new window is that whole minute, so 50 s are in
 two rows, at whichever boundary. `--overlap-windows` gives just that. The refusal now names the clean way, which is to change `lateness` in a second step.
 

@@ -1,6 +1,6 @@
 # A partition that was added during a split was overlooked
 
-**How it showed.** A tester of the core cut one broker off from the other two, and added partitions to the input. In 2 of 8 growths
+**How it showed.** A trial of the core cut one broker off from the other two, and added partitions to the input. In 2 of 8 growths
 a window came out exact and unflagged without the new partition's events.
 
 **Cause.** After each close a merger asks how many partitions there are, and Kafka's admin client asks any broker. One that has lost

@@ -1,6 +1,6 @@
 # `pace` missed a lost burst that arrived within a window's lateness
 
-**How it showed.** Found by a tester of the fixes to queries. In event time, with the only reader paused, `pace` was 4,640 for a truth of 123,880
+**How it showed.** Found by a trial of the fixes to queries. In event time, with the only reader paused, `pace` was 4,640 for a truth of 123,880
 for one window. `high` held.
 
 **Cause.** An open window's size was taken from its `events`, which are those that arrived during it. The burst arrived just after.

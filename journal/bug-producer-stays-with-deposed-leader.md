@@ -1,6 +1,6 @@
 # A node's partials went to a deposed leader for as long as a split lasted
 
-**How it showed.** A tester of the core cut one broker off from the other two. In 5 of 26 splits, on crowded cores, every window until the heal
+**How it showed.** A trial of the core cut one broker off from the other two. In 5 of 26 splits, on crowded cores, every window until the heal
 missed one node's third of the input, and most were late. They were flagged and recounted.
 
 **Cause.** The deposed broker's files kept growing, so a producer was still retrying there. The reason is inferred. Such a leader cannot replicate,

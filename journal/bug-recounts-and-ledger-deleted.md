@@ -1,6 +1,6 @@
 # Composed recounts were not written again if the composers' ledger was deleted with them
 
-Found by a tester of lost topics.
+Found by a trial of lost topics.
 
 **How it showed.** The recounts topic and the composers' ledger were deleted during a stop. None of 13 earlier composed windows was recounted again.
 

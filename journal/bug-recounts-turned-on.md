@@ -1,6 +1,6 @@
 # Turning recounts on gave open windows up as too large
 
-**How it showed.** A tester of operators' tools changed a job from `recounts: off` to `all` under load. Hopping windows that spanned the change were given up as
+**How it showed.** A trial of operators' tools changed a job from `recounts: off` to `all` under load. Hopping windows that spanned the change were given up as
 `too_large`, though they had six groups and their bills were exact.
 
 **Cause.** While recounts are off, the composer of recounts adds up sampled panes, so as to keep its place. It carried those sums into the new version, and it takes

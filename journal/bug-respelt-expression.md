@@ -1,6 +1,6 @@
 # Another spelling of an expression cut an unchanged query's totals
 
-Found by a tester of clients and queries.
+Found by a trial of clients and queries.
 
 **How it showed.** A query with `lower(g)` was added above one with `LOWER(g)`. The second's total began again with `clipped_by_change`, its bot held, and a bill across the change was refused.
 

@@ -1,6 +1,6 @@
 # A resting thread was called stuck after steps of the clock
 
-Found by a tester of [the stuck-thread detector](bug-stuck-threads.md), who saw it once.
+Found by a trial of [the stuck-thread detector](bug-stuck-threads.md), which saw it once.
 
 **How it showed.** After four forward steps of an emulated clock within one rest, `weir-job-file` failed `/healthz`.
 

@@ -1,6 +1,6 @@
 # Cuts restored from an earlier build's decisions got whole windows refused
 
-**How it showed.** A tester of the fixes to the input ran a job by arrival through an outage, upgraded it, and deleted the cuts topic.
+**How it showed.** A trial of the fixes to the input ran a job by arrival through an outage, upgraded it, and deleted the cuts topic.
 Bills over the outage were then refused for lost input, though the log was whole.
 
 **Cause.** Of a decision by another method, it cannot be read whether the window was cut by timestamps. [Restoring the cuts](bug-lost-cuts.md) took that for

@@ -1,6 +1,6 @@
 # Each closed connection made writers read the results again
 
-Found by a tester of the commit. It came with the repair of [torn commits](bug-power-cut-transactions.md).
+Found by a trial of the commit. It came with the repair of [torn commits](bug-power-cut-transactions.md).
 
 **How it showed.** After a broker was stopped for 7 s, each merger fetched 25 MB of an 8 MB partition. With a composed window of a day beside a plain query, that would
 be a day of results, twice, and a takeover waits for it.

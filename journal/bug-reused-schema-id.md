@@ -1,6 +1,6 @@
 # A bill was 0 after a registry gave a lost schema's id to another
 
-**How it showed.** Found by a tester of clients. A registry that is restored from a backup gives the next schema an id that it has forgotten. `weir
+**How it showed.** Found by a trial of clients. A registry that is restored from a backup gives the next schema an id that it has forgotten. `weir
 recount` then billed 0 for a window of 1000, and exited 0.
 
 **Cause.** The registry's answer was preferred to Weir's saved copy, and never compared with it.
@@ -15,10 +15,10 @@ A first fix only refused bills that met such an id. That left recounts reading o
 it as invalid, and is flagged for that. So do results, where a restarted node once read new events rightly and old ones wrongly. The time of an event cannot decide,
 since a producer that is not restarted goes on with its old id.
 
-**A second find.** A tester of the fixes restarted a node while the registry was away. It took the old copy and never asked again, and gave 30 for 1,000. Now every
+**A second find.** A trial of the fixes restarted a node while the registry was away. It took the old copy and never asked again, and gave 30 for 1,000. Now every
 node asks again about 16 ids every 5 s, which also tells running nodes.
 
-**A third.** The same tester showed that nearly any bytes parse as any Protobuf message, so every event of such an id was invalid. A schema now fits only if it gives
+**A third.** The same trial showed that nearly any bytes parse as any Protobuf message, so every event of such an id was invalid. A schema now fits only if it gives
 the job's required fields (`aSchemaThatLacksARequiredFieldIsNoSecondReading`). The price is that an event which is invalid by its own schema can pass by the other.
 
 **The 5 s until a node asked again.** In them, new events were read by the old schema, exactly and with no flag. A producer can use an id only after the registry has given it out, so an answer that

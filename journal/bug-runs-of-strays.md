@@ -5,7 +5,7 @@ Found by the independent review of `b3d01f95`.
 **How it showed.** Keys are hashed, and now and then a second producer sends a run of one campaign's events to a hot partition, which is then skipped.
 With runs of 20 and a fifth read, 77% of rows held at a stated 95%, though every calm window had shown such runs.
 
-**Who found it.** New traffic, while checking [the fixes for rare events](bug-rare-events.md).
+**How it was found.** New traffic, while checking [the fixes for rare events](bug-rare-events.md).
 
 **Cause.** Strays were taken to come one by one. A group that had a run every eighth window was allowed a few events in each.
 The group that fills the hot partition was also counted too high, since the runs that its sample had missed were taken for its own events.
@@ -18,12 +18,12 @@ counts of the groups that fill the hot partitions, in rows that are flagged.
 one, so if that is a stray all the rest seem to be. They are now left out of the dispersion. The first
 allowance also had a whole run to spare, which `LearnedBoundsTest` found too wide.
 
-**The fix caused a bug,** which a tester of the bounds found. A partial does not say when its strays came, so one campaign that was sent round all partitions looked like
+**The fix caused a bug,** which a trial of the bounds found. A partial does not say when its strays came, so one campaign that was sent round all partitions looked like
 one long run in every window. It took the other campaigns' bounds from 0.7%, unflagged, to 77%, flagged, on a real node. A stratum with 40% or more of its events away from its home is now taken to be
 spread, and teaches nothing about the others. In the simulator, with half read, the median arm went from 61% back to 0.38%. On a real node, with an eighth read, it was 3%. The price is that a run nearly as large as its group is
 learned less often: one such case went from 95% of rows to 92%.
 
-**A batch of many campaigns** was still missed, as the same tester found. Its strays fall evenly among strata, so they passed for single ones, yet one skipped range hid them all. On a real
+**A batch of many campaigns** was still missed, as the same trial found. Its strays fall evenly among strata, so they passed for single ones, yet one skipped range hid them all. On a real
 node 87% of unflagged rows held, and in the simulator 37 to 51% of all rows. Now the strays that a window lacks, by the remembered share, may all be in one skipped range. Those
 simulated cases hold in every row. So did one run on a real node, but every row that skipped was flagged, with a median arm of 48% where earlier runs had 13 to 30%.
 

@@ -1,6 +1,6 @@
 # One small batch stalled a reader for minutes, and then ended its node
 
-Found by a tester of clients.
+Found by a trial of clients.
 
 **How it showed.** A zstd batch of 14 kB held 140 valid events of 950 kB each, and the job had 15 regular expressions. Every partition of that
 reader's thread went missing, `/healthz` failed at 82 s, and at 223 s the node exited as stuck.

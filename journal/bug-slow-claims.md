@@ -1,6 +1,6 @@
 # Far from Kafka, a claim took up to 36 s and healthy mergers fenced each other (PUBLISH-22)
 
-Found by a tester of operations. The fixes for power cuts caused it.
+Found by a trial of operations. The fixes for power cuts caused it.
 
 **How it showed.** With Kafka 70 ms away, one killed node stopped results for 22 to 29 s, where it had been 2 s. Two nodes that started together fenced each other
 for 80 to 100 s. Results were marked late, and none was wrong.
@@ -29,5 +29,5 @@ which takes about 5 s at that distance. It then goes ahead even if the rival has
 
 **Tests.** `RivalMergersTest`, `ComposerReplicaTest.aStandbyWhoseSlowClaimFailed…` and `SlowCommitCheckIT`.
 
-**What a tester saw afterwards.** No window came twice in about 40 kills and freezes, and plain results were no slower. A composer whose claim fails waits as long again, even if no rival caused that: 5 s more beside a frozen broker.
+**What a trial saw afterwards.** No window came twice in about 40 kills and freezes, and plain results were no slower. A composer whose claim fails waits as long again, even if no rival caused that: 5 s more beside a frozen broker.
 Nodes that started on crowded cores took Kafka on loopback for far, and kept more admin clients. What that costs was not measured.

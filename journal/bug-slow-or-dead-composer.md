@@ -1,6 +1,6 @@
 # A standby could not tell a slow composer from a dead one (COMPOSE-19)
 
-One half was found by the independent review of `b3d01f95`, and the other by a tester of the commit.
+One half was found by the independent review of `b3d01f95`, and the other by a trial of the commit.
 
 **How it showed.** On saturated cores a standby fenced a composer that would have been in time, so the window was late, or got a `late` record for want of its receipt.
 And if the publisher died just after its commit, that close's composed result came after 3.5 to 4.1 s.

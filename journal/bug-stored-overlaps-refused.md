@@ -1,6 +1,6 @@
 # A stored job with OVERLAPS over a subquery could not be read
 
-**How it showed.** A tester of operators' tools saw, by reading, that one of the new refusals of SQL did not go by the job's format. Of fifty kinds of expression
+**How it showed.** A review of operators' tools saw, by reading, that one of the new refusals of SQL did not go by the job's format. Of fifty kinds of expression
 that were then tried over a subquery's column, one is accepted by the older build and was refused by this one: `OVERLAPS`. Nodes parse a job's stored text, so
 no upgraded node could have run such a job.
 

@@ -1,6 +1,6 @@
 # Events stamped inside a final window
 
-INPUT-10, COMPOSE-4, COMPOSE-14, GATEWAY-15, KNOWN-4, KNOWN-5, AUDIT-3. Found by testers of input, of composed windows and of the gateway, and by the check of promises.
+INPUT-10, COMPOSE-4, COMPOSE-14, GATEWAY-15, KNOWN-4, KNOWN-5, AUDIT-3. Found by trials of input, of composed windows and of the gateway, and by the check of promises.
 
 **How it showed.** A broker's clock stepped back over a close at which a partition was quiet. The total up to that
 close stayed exactly 200 where the log and the bill had 400. The next window was given up as `input_lost`, so longer

@@ -1,6 +1,6 @@
 # A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)
 
-Found by a tester of mergers. The surveys that [mend torn commits](bug-torn-last-commit.md) made it worse: `b3d01f95` stalled only after a change of the job.
+Found by a trial of mergers. The surveys that [mend torn commits](bug-torn-last-commit.md) made it worse: `b3d01f95` stalled only after a change of the job.
 
 **How it showed.** With 8 shards on one node, 35 ms from a lone broker, at 100 events a second, one window was published and then nothing.
 

@@ -1,6 +1,6 @@
 # `weir tail --where` missed decimals
 
-**How it showed.** Found by a tester of clients. `--where p=12.50` printed nothing, and `p=12.5` worked.
+**How it showed.** Found by a trial of clients. `--where p=12.50` printed nothing, and `p=12.5` worked.
 
 **Cause.** The text of a double was compared.
 

@@ -1,6 +1,6 @@
 # Two mergers fenced each other for a minute over a torn commit
 
-**How it showed.** Found by a tester of the fixes to commits. After a power cut had torn a commit, a shard published nothing for about a minute
+**How it showed.** Found by a trial of the fixes to commits. After a power cut had torn a commit, a shard published nothing for about a minute
 after Kafka was back. Nothing was lost or repeated.
 
 **Cause.** Both replicas fenced, read the partitions' ends and wrote the missing records. Each was refused because of the other's fence, took that

@@ -1,6 +1,6 @@
 # A power cut in a version's last commit stopped the shard for good
 
-Found by a tester of power cuts and changes of job.
+Found by a trial of power cuts and changes of job.
 
 **How it showed.** With `__transaction_state` not flushed, everything was killed when the ledger had the last commit's marker and the results had not. No later
 result was ever readable, even after a restart: two runs of two.

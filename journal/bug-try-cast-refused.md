@@ -1,6 +1,6 @@
 # A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node
 
-Found by a tester of the fix for integer arithmetic.
+Found by a trial of the fix for integer arithmetic.
 
 **How it showed.** `TRY_CAST(CASE WHEN f THEN 1 ELSE 0 END AS INT)` ran on the build before. Upgraded nodes exited, and bills failed.
 

@@ -1,6 +1,6 @@
 # Two expressions that differed in the type of a `TRY_CAST` were taken for one
 
-Found by a tester of clients and queries.
+Found by a trial of clients and queries.
 
 **How it showed.** One query had `WHERE TRY_CAST(id AS INT) IS NOT NULL`, and another the same with `BIGINT`. The second dropped every id over 2³¹: an exact result and a bill of 100, for 1000.
 

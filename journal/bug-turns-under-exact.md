@@ -1,6 +1,6 @@
 # One pause left an `--exact` node late for good on a slow link
 
-Found by a tester of the input, who compared builds. It came with the fix for AUDIT-10.
+Found by a trial of the input, which compared builds. It came with the fix for AUDIT-10.
 
 **How it showed.** With 0.8 MB/s of input behind a link of 1.8 MB/s and 60 ms of round trip, an `--exact` node was paused for 3 s.
 The next twelve windows were all 8 to 11 s late. The build before recovered in one window.

@@ -1,6 +1,6 @@
 # Totals took numbers and times in groups for text
 
-A tester of the gateway saw both by reading, and the tests then showed them.
+A review of the gateway saw both by reading, and the tests then showed them.
 
 **How it showed.** `sort=` by an integer field gave 10, 100, 9, so `top` picked the wrong groups. A filter on a timestamp field in RFC 3339, as `from` takes it, matched no group, and gave an exact 0.
 

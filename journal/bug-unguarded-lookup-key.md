@@ -1,6 +1,6 @@
 # `WHERE` did not guard an expression in a lookup's `ON`
 
-Found by a tester of clients and queries.
+Found by a trial of clients and queries.
 
 **How it showed.** Beside a query with `JOIN ads ON CAST(id AS BIGINT) = ads.ad WHERE kind = 'ad'`, events of other kinds were invalid for every query. A plain sum was 400 for 1000. Its result
 was flagged, and its bill was not.

@@ -1,6 +1,6 @@
 # A recount's partial in another layout ended the node
 
-Found by a tester of [the fix for `TRY_CAST`](bug-try-casts-taken-for-one.md), which caused it.
+Found by a trial of [the fix for `TRY_CAST`](bug-try-casts-taken-for-one.md), which caused it.
 
 **How it showed.** That fix gives a few jobs one more field. While old and new nodes ran such a job together, the one that coordinated recounts exited, 3 times of 3.
 

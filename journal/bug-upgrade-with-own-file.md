@@ -1,6 +1,6 @@
 # An upgraded node refused the file that its job already had
 
-**How it showed.** Found by a tester of operations. A job ran with `max: 01750`. Started with the same command, the new build exited, since YAML reads
+**How it showed.** Found by a trial of operations. A job ran with `max: 01750`. Started with the same command, the new build exited, since YAML reads
 that as octal.
 
 **Cause.** `--job` was checked by the rules for a new file before the node had looked at the job's stored versions.

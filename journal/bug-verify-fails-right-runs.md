@@ -1,6 +1,6 @@
 # `weir verify` failed right runs while the registry was away, and after a `HOP` was changed
 
-Found by testers of the fixes to queries and to recounts.
+Found by trials of the fixes to queries and to recounts.
 
 **Cause.** It used the job's copy of a schema only if the registry said that it had none. And it asked for a bill of windows that begin before a change of windows, which is
 [refused](../docs/operating.md) by design.

@@ -4,7 +4,7 @@ Found by the independent review of `b3d01f95`.
 
 **How it showed.** The verifier counted such a record's value, and so called right results wrong.
 
-**Who found it.** Reading, while fixing [the engine for the same input](bug-record-length.md).
+**How it was found.** Reading, while fixing [the engine for the same input](bug-record-length.md).
 
 **Fix.** `RecordLength` adds up the key, the value and the headers, with none of the engine's code. A consumer does not show two of a record's numbers, so
 one that is far into its batch, and is over the limit by a dozen bytes or less, can still be taken for valid.

@@ -1,6 +1,6 @@
 # A version whose ledger was lost after its last commit never finished
 
-Found by a tester of changes of job.
+Found by a trial of changes of job.
 
 **How it showed.** The nodes died between a version's last commit and the record that it is finished, and its ledger and plan were then deleted. The version ran for ever, and the next one's
 composed windows were never recounted.

@@ -1,6 +1,6 @@
 # A job with a very long CASE again no longer ran after an upgrade
 
-Found by a tester of the fix for [integer arithmetic](bug-integer-overflow.md), by measuring code.
+Found by a trial of the fix for [integer arithmetic](bug-integer-overflow.md), by measuring code.
 
 **How it showed.** A stored `CASE` of some 420 to 500 branches like `THEN CHAR_LENGTH(s) * 7 + 1` did not compile, so upgraded nodes would exit.
 

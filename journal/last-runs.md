@@ -58,4 +58,4 @@ One node with 2,000 events a second and 2 s windows, four builds side by side, i
 |--:|--:|--:|--:|
 | 0.22 cores | 0.25 | 0.26 | 0.27 |
 
-A tester's two pairs of runs gave about a quarter more CPU at `528ed207` than at `7b483f58`, and results 0.25 s later. The cause was not traced. Capacity at peak was not measured again.
+A trial's two pairs of runs gave about a quarter more CPU at `528ed207` than at `7b483f58`, and results 0.25 s later. The cause was not traced. Capacity at peak was not measured again.

@@ -186,7 +186,7 @@ Classes that were written during that round were read in the same way:
 | `query.sql` | Variance → `VarianceRewriter`, FlinkSpelling → `FlinkSyntaxRewriter`, LookupRow → `LookupRowFormula`, LookupColumn → `LookupColumnFormula` |
 | `tools.traffic` | Example → `ExampleJob` |
 
-The last round gave every class a name that no other has, and replaced words that suggest something else:
+The last renaming gave every class a name that no other has, and replaced words that suggest something else:
 an *extreme* (a MIN or MAX, not a tail), a *row expression* (computed from aggregates, not from an input row),
 a query's *history* and its *lineage*.
 

@@ -59,7 +59,7 @@ after the outage, results were 45 s late or more, while mergers took a shard fro
 
 ## The run at `fe9b4cf1`
 
-The machine was crowded, and stood still for up to 168 s at a time. A tester who wrote none of the fixes read the objections.
+The machine was crowded, and stood still for up to 168 s at a time. The objections were reviewed independently of the fixes.
 
 | Promise | Cause | State |
 |---|---|---|

@@ -16,7 +16,7 @@ quiet. That proves only that the truth cannot be known, and then Weir must not s
 
 | Option | Outcome |
 |---|---|
-| More ways to prove a loss | That was the old design: a note in the data folder, the dating of a restore by statuses and decisions, and checksums of each last batch. [Testers found five more holes](bug-restore-passes-for-quiet.md) in the note alone |
+| More ways to prove a loss | That was the old design: a note in the data folder, the dating of a restore by statuses and decisions, and checksums of each last batch. [Trials found five more holes](bug-restore-passes-for-quiet.md) in the note alone |
 | Any new leader epoch that this process did not see begin is a loss | Tried, in three lines. Both cases held, once each. But a harmless restart would cost its bills for ever |
 | Any time without a merger is in doubt | Not built. Every restart of Weir would need an operator, although an unchanged epoch proves that nothing was cut |
 | A change of leader is in doubt unless a witness vouches for it, and an operator can accept it | Chosen |
