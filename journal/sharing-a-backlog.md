@@ -109,6 +109,9 @@ the successor overlapping the lender's last partial in its other partitions. The
 With the last commit taken away, one of six times of death failed `SharedBacklogTest` without the plan's checkpoints, and none with them. A first test, in which
 the lender only went deaf, passed either way.
 
+**That does not cover every death.** The commit "Have a dead lender lose its last commit in the simulator" also changed the test's cluster and times, to four readers of 0.3 of the load each.
+With its earlier ones (five readers of 0.25, and deaths from 6.5, 5 and 4 s before the close) the case fails, with 40 extrapolated rows. So a lender's death can still cause skipping, and no test holds that case.
+
 ## Wrong guesses
 
 - **That the hot partition was short of CPU.** Its broker's 10 Gbit/s link was full. Lending throws away what the lender has fetched ahead, which adds to that.
