@@ -115,8 +115,21 @@ rested and weighed is gone. The price is a search for every tab, where there was
 | One span | 918 | 929 |
 | **One span, whose newest window is merged once for all tabs** (partly under a profiler) | **515** | **533** |
 
-So it is slower than it was, and misses the aim of 500 ms. Seven tenths of a summary is the list of a token that covers several campaigns. Keeping each campaign's total for the
-other tabs of its period is what to try next.
+So it was slower than before, and missed the aim of 500 ms. Seven tenths of a summary was the list of a token that covers several campaigns. Each campaign's total is now kept, with its JSON, for the
+other tabs of its period, and a tab's headline is one of them. The key is the whole filter, so a token for one region never gets another's sum. A period keeps 1,024, and a token for over 20 campaigns searches as before.
+
+These are three runs of 20 windows with `--past-hours 1`. The three versions ran side by side on a 32-core EPYC, each with two cores for its gateway and four for the rest, and changed cores between runs.
+No run missed, repeated or refused anything, or gave a wrong total.
+
+| Version | p99 of summaries, ms | Their median | p99 of bots' totals | Their median |
+|---|--:|--:|--:|--:|
+| Running totals (`3ccb494d`) | 405, 314, 251 | 214, 184, 165 | 167, 191, 140 | 94, 77, 76 |
+| One span (`fbcee92f` without this change) | 639, 458, 577 | 255, 238, 266 | 662, 489, 593 | 382, 347, 417 |
+| **With campaigns' totals kept** (`fbcee92f`) | **388, 362, 358** | 221, 189, 192 | **402, 329, 359** | 269, 232, 242 |
+
+The aim is met again, and summaries are within the old range. **Bots still wait twice as long as they did**, and three times at the median. Their own path was not changed, so they probably wait for the same two cores
+as the summaries, each of which still searches for its regions. That was not profiled. Keeping the regions too, or serving bots first, is what to try next.
+With one hour of history the tabs' periods nearly all have one start, which favours sharing. A day of history, where they have up to eight, was not run again.
 
 Trying the page as a manager would found these, each of which has a test in `ManagerTasksIT`:
 

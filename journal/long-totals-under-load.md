@@ -67,6 +67,22 @@ Three brokers, two nodes of half a core and two gateways ran a job with `MIN` an
 a broker was frozen for 9 s and a node for 12 s, and the job was changed. Two windows needed recounts. `weir bill` and `weir recount` printed the same bytes, and both gateways had the same sums and counts.
 So did the bill once the input topic was deleted. A gateway with an old, an empty and a damaged folder answered 503 for about two seconds, and its first answer was right. This is one run.
 
-## Not measured
+## Thirty days
 
-Thirty days at a million groups had not been published after 470 s, twice, and the runs were stopped.
+Thirty days at a million groups had not been published after 470 s, twice. The rows were the obvious suspect, but 4,000 groups were slow too. The tool put six hours, 2,160 results, in one transaction, and
+`PartitionTransactions.release` compares each held result with every other: it was in three of six stack samples. A merger's transactions have few results, so the tool was changed and the gateway was not.
+With a transaction for each quarter of an hour, 4,000 groups took 139 s on a crowded machine, and a million 252 s on a quiet one, or 293 s with the last rollups. Of the gateway's samples at 4,000 groups,
+30% are now `QuarterHourSums.bytes`, which is worked out again at each result. A folder's history can now be timed many times, and the tool waits for the index of rollups to stop growing, where it slept for a fixed time.
+
+[The figures](../docs/benchmarks.md#totals-over-a-month) are three runs at `fbcee92f`, each on a copy of one history. The 2,000 dashboards of [another entry](dashboard.md#summaries-from-one-span) ran meanwhile on 18 other cores.
+The start and the heap meet their aims, and so does a bill from rollups. These do not:
+
+- **The first 30 s at full rate have a p99 of 0.8 to 1.1 s**, after only 1,500 requests. It was 491 ms with one day of history. Compiling is the likely cause, and was not told apart from merging.
+- **Later rounds met 50 ms in two runs of three.** In the other the host held up the CPUs 5 to 22 times as long, which may be why. It counts as a miss.
+- **The top ten took 0.2 s or less 6 times in 24.** A gateway's first took 0.49 to 0.58 s, and the others 0.18 to 0.31. No totals were being asked for at the time.
+- **A bill that ends where the rollups do took 81 and 71 s.** It needs the window after its range, which alone tells of stragglers, and looks for it by the time of its commit. All 30 days were committed
+  after that window's time, so it reads them all. With 4,000 groups that was still 40 to 44 s on a crowded machine, and stack samples showed it parsing two million windows' records. In the third run it took 17 s,
+  probably because the clock had by then passed that window's quarter, and the gateway had saved it. A job that began in the past can meet this, and one that has kept up should not, though that was not timed.
+  Searching the offsets by window, and not by commit, would end it. The tool first timed only this bill. It now times the other too, and still prints both.
+
+Not measured: a real disk under the gateway or Kafka, recounts during the reads, and how much of the 1 GB was in use.
