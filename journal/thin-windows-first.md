@@ -51,3 +51,19 @@ All were on a crowded machine, where a read event cost the node 600 to 1,300 ns.
 | After | The same, side by side | It had recounted 1.0M events and three windows by the outage, some of them while it sampled |
 
 The three changes were not measured apart.
+
+## The result
+
+One whole run of the unchanged trial had all three, and its burst reached 819,000 events a second. It ended at 97.81, 99.41, 98.67, 98.36, **90.96** and **96.64%**, so **the floor is still missed**.
+Nothing was overspent, and every total held the truth. Upper arms were 3.1 to 10%.
+
+**No window was recounted, so the run did not test the cure.** The node read only 30 to 65% of the normal load in nearly every look, even while the machine was quiet, at about 1,000 ns an event. It had nothing to free.
+Its 5% read 1.4M events before the outage, of windows that expired before they were finished. The burst's first window gave arms of 3.1 to 3.3%, and the outage's first 6 to 9% for three campaigns.
+
+The wrong guess was that the faster reader would let this node read its normal load. What is left to try:
+
+- Pass over a window that cannot be finished before its input expires.
+- The fixed share, for a node that skips anyway and a window far thinner than its live ones.
+- A phantom that does not grow with a window's thinnest range.
+
+Even then, the burst's first window alone would leave arms of 3% on this machine.
