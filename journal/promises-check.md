@@ -2,7 +2,7 @@
 
 [The check](../lab/promises/README.md) is repeated after each set of fixes, by someone who wrote none of them.
 
-| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges |
+| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges (52 from `f5008537`) |
 |---|--:|--:|--:|--:|---|
 | `b3d01f95` | 11 | | 259 | 1,001 | 21: P1, P2, P3, P9, P10, P11, P14, P15, P18, P20, P21, P23, P25, P28, P39, P40, P41, P44, P45, P48, P49 |
 | `f881921f` | 2701 | 40,399,017 | 259 | 1,021 | 11: P2, P9, P10, P14, P18, P20, P21, P28, P44, P45, P49. With Kafka unflushed, P3 and P39 too |
@@ -14,6 +14,36 @@
 | `dc59342c` | 2801 | 43,615,749 | 318 | 1,477 | 6: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input). `burst` could not judge, nor could P28 be |
 | `5b712094` | 2802 | 33,241,250 | 227 | 1,134 | 2, in 18 of the 31 scenarios: P24 (a false flag, since fixed), P26 (one window) |
 | `b4b9d1eb` | 2803 | 46,950,890 | 317 | 1,415 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P28 (five windows at 700 kbit/s) |
+| `f5008537` | 2901 | 50,199,663 | 324 | 1,560 | 7: P59 (a stale row of a table), P25 (unread input on very small nodes), P29 (one window), P28 (700 kbit/s), P3, P39 (unflushed input), and P1 by the judge's error |
+
+## The run at `f5008537`
+
+This followed several sources, followed tables, lending and zones. All 32 scenarios ran to their end once, in 17 minutes on 32 cores, six or seven at a time on four or five cores each.
+For the first three minutes the test suite shared the machine, and the load average passed 110. Four scenarios ran on cores of their own; second copies of them were stopped unjudged.
+Every scenario showed what it must. Of all bounds 99.86% held, no result was lost, repeated or revised, and replay's promise held. Recounts and bills were exact for the rows of the table that each window saw.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P59 | `sources-and-table` | One window of one campaign went to its old owner, in the result and in the exact recount | Probably a deposed leader's word for the topic's end | New, and [open](../docs/known-issues.md#a-window-can-see-a-stale-row-of-a-table) |
+| P25 | `burst-small` | With no fault, 8 of 18 judged windows had 1 to 11% of their input unread, for both queries. They were on time, flagged and recounted | Not traced | New, and [open](../docs/known-issues.md#seen-once-with-no-test) |
+| P29 | `lost-ledger` | The one judged window was 147 ms late, and marked. It did come before the backlog | Not traced. It closed 11 s after three nodes of 0.08 core were started on a backlog of 42 s | New in this scenario |
+| P28 | `slow` | At 700 kbit/s, one shard of one window came 7.3 s after its close. Four more windows were marked late, at 1.8 to 2.8 s; three of those were too crowded to judge | A commit timed out 30 s after the links slowed, and the shard moved | The known issue, milder than before. It is still more than the limit allows |
+| P3, P39 | `power-input` | Kafka lost 17,183 events. Five windows that lost none were given up: three empty ones in the outages, and the two in which input resumed | The input is not flushed | A [limit](../docs/limits.md#input), as before |
+| P1 | `composed` | `popular` "never had an exact result again" | The judge wants an exact result with rows. No campaign passed `HAVING` over 400 views after the faults (the most was 391), and the results were exact and rightly empty | The judge's error. It is not corrected |
+
+**P59.** This was the first run since the judge lost its 30 s of grace around faults, which would have hidden this. Broker 2 was split from the other brokers from 81.5 to 91.0 s, and nodes could still reach it.
+Its log shows it following partitions 0 and 1 of the table's topic and not partition 2, so it led that one. A change there was acknowledged at 84.5 s. The window from 90 s can be settled only by a look at the topic's ends
+that is asked at 85.5 s or later, yet it saw neither that change nor the next two, which were also in partition 2. It gave a spend of 8,474,710 to the old owner, and the next window was right.
+`TopicEnds.ask` takes the ends from whichever broker answers as leader, and `TableCopier` then counts its copy as fresh. That is [the mistake that the gateway once made](bug-deposed-leader.md), and the same cure should apply.
+The cause was read from the record and the code, and not reproduced. No bill of the run covered that window.
+
+**P25.** The nodes had 0.08 of a core each, for which the promise's weaker version makes an exception, and `burst` held at a quarter of a core. But no earlier run in this table is recorded as breaking it here.
+The cores were 43% busy, and at most 57%. Input was unread at 18,000 events a second as well as at 40,000. Recounts on small nodes were the first guess, but only one window was recounted in that time.
+Lending and the longer wait before a first skip are new too. Neither was tested, and no older build was run beside it.
+
+**The clock that steps back broke nothing, by chance.** No event fell into a window that was already final, so the limit was not reached. It stands.
+
+**Time was judged less than in the run before.** In all, 470 windows were late. P25 had 63 checks, P26 41, P27 8, P28 5 and P29 18. P18 held.
 
 ## The run at `b4b9d1eb`
 
