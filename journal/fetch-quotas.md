@@ -53,3 +53,20 @@ With that input and a link that fell suddenly to 700 kbit/s, none of eight windo
 **That any quota can be shed to.** The first `FetchQuotaIT` had windows of 2 s, batches of about 70 KB by calculation, and a quota of a ninth of the input. That allows a partition under
 four batches a window. A sampled range and a close take about five, so every window missed input, and most had nothing decoded. With the same rates in batches of 16 KB, windows were whole. A broker sends no
 less than a batch, so this floor stays, and the manual gives it.
+
+## A regression
+
+`FetchQuotaIT` on a `LogAppendTime` topic took 55 to 65 s at `3ccb494d`, in five runs. At `a6510c52` it passed once, after 120 s, and then timed out in seven runs of seven. The node learns
+the quota rightly (241 to 277 KB/s of 300), but seldom says that it skips, and reads about 180 events in a few windows and none in the rest. With `CreateTime` it passes. The cause was not found.
+
+Each of these still missed input in every window after 80 s, in three runs or more:
+
+| Guess | Tried |
+|---|---|
+| A reader puts off skipping because the cluster has spare CPU | Ignoring that room under a quota; never having room; reverting all of lending |
+| Recounts use up the quota | Giving way ten times as long, with no CPU taken from sampling, and room ignored as above |
+
+The check of promises at `f5008537` also found input unread on very small nodes, which may be related. `ec73d290` passed twice, in 69 and 79 s, so look after it: `435869c1`, which changed when recounts run, is the first suspect.
+
+That case is now a test of its own that is expected to fail (QUOTA-3). It judges the five windows that end about 45 s after the quota is learnt, since a wait of two minutes passed now and then.
+It no longer checks the quota that is named. When this is fixed, run the first test on both kinds of topic again.
