@@ -10,9 +10,10 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -20,8 +21,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
- * A plaintext connection that sends ready-made batches to one partition, one at a time, with {@code
- * acks=all}. Kafka's producer cannot send a batch that it did not build.
+ * A plaintext connection that sends ready-made batches to a topic, one request at a time, with
+ * {@code acks=all}. Kafka's producer cannot send a batch that it did not build.
  */
 public final class ProduceConnection implements Closeable {
 
@@ -34,12 +35,10 @@ public final class ProduceConnection implements Closeable {
 
   private final SocketChannel channel = SocketChannel.open();
   private final DataInputStream responses;
-  private final int topicBytes;
+  private final byte[] topic;
 
-  /** A request up to its records. Only its own size and theirs change. */
-  private final ByteBuffer head;
-
-  public ProduceConnection(Node leader, TopicPartition partition) throws IOException {
+  public ProduceConnection(Node leader, String topic) throws IOException {
+    this.topic = topic.getBytes(UTF_8);
     try {
       channel.socket().connect(new InetSocketAddress(leader.host(), leader.port()), TIMEOUT_MS);
       channel.socket().setTcpNoDelay(true);
@@ -49,16 +48,6 @@ public final class ProduceConnection implements Closeable {
       channel.close();
       throw e;
     }
-    byte[] topic = partition.topic().getBytes(UTF_8);
-    topicBytes = topic.length;
-    head = ByteBuffer.allocate(64 + topicBytes);
-    head.putInt(0); // The size.
-    head.putShort(ApiKeys.PRODUCE.id).putShort(VERSION);
-    head.putInt(0).putShort(NULL_STRING); // The correlation id and the client's.
-    head.putShort(NULL_STRING).putShort(ALL_REPLICAS).putInt(TIMEOUT_MS); // No transaction.
-    head.putInt(1).putShort((short) topicBytes).put(topic);
-    head.putInt(1).putInt(partition.partition());
-    head.putInt(0).flip(); // The size of the records.
   }
 
   /**
@@ -77,33 +66,53 @@ public final class ProduceConnection implements Closeable {
     return ByteBuffer.allocateDirect(packed.remaining()).put(packed).flip();
   }
 
-  /** Sends a batch, and gives the time with which the broker stamped it. */
-  public long send(ByteBuffer records) throws IOException {
-    long stampMs = write(records);
-    if (stampMs < 0) {
-      throw new IllegalStateException("The topic needs message.timestamp.type=LogAppendTime");
+  /**
+   * Sends a batch to each of some partitions, in one request.
+   *
+   * @return for each partition, the time with which the broker stamped its batch, or -1 if the
+   *     topic keeps producers' stamps
+   */
+  public Map<Integer, Long> send(Map<Integer, ByteBuffer> batches) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(64 + topic.length);
+    head.putInt(0); // The size.
+    head.putShort(ApiKeys.PRODUCE.id).putShort(VERSION);
+    head.putInt(0).putShort(NULL_STRING); // The correlation id and the client's.
+    head.putShort(NULL_STRING).putShort(ALL_REPLICAS).putInt(TIMEOUT_MS); // No transaction.
+    head.putInt(1).putShort((short) topic.length).put(topic).putInt(batches.size()).flip();
+    ByteBuffer[] request = new ByteBuffer[1 + 2 * batches.size()];
+    int parts = 0;
+    request[parts++] = head;
+    long left = head.remaining();
+    for (var batch : batches.entrySet()) {
+      int size = batch.getValue().remaining();
+      request[parts++] = ByteBuffer.allocate(Long.BYTES).putInt(batch.getKey()).putInt(size).flip();
+      request[parts++] = batch.getValue().duplicate();
+      left += Long.BYTES + size;
     }
-    return stampMs;
+    head.putInt(0, Math.toIntExact(left) - Integer.BYTES);
+    while (left > 0) {
+      left -= channel.write(request);
+    }
+    return readStamps();
   }
 
-  /** The same for any topic. The time is negative if the broker did not stamp it. */
-  public long write(ByteBuffer records) throws IOException {
-    head.rewind().putInt(0, head.limit() - Integer.BYTES + records.remaining());
-    head.putInt(head.limit() - Integer.BYTES, records.remaining());
-    ByteBuffer[] request = {head, records};
-    while (records.hasRemaining()) {
-      channel.write(request);
-    }
+  private Map<Integer, Long> readStamps() throws IOException {
     ByteBuffer response = ByteBuffer.allocate(responses.readInt());
     responses.readFully(response.array());
-    // Skips the correlation id, the count of topics, the name, the count of partitions and the
-    // index.
-    response.position(4 * Integer.BYTES + Short.BYTES + topicBytes);
-    Errors error = Errors.forCode(response.getShort());
-    if (error != Errors.NONE) {
-      throw new IOException(error.message());
+    // Skips the correlation id, the count of topics and the name.
+    response.position(2 * Integer.BYTES + Short.BYTES + topic.length);
+    Map<Integer, Long> stampsMs = new HashMap<>();
+    for (int left = response.getInt(); left > 0; left--) {
+      int partition = response.getInt();
+      Errors error = Errors.forCode(response.getShort());
+      if (error != Errors.NONE) {
+        throw new IOException(error.message());
+      }
+      response.getLong(); // The base offset.
+      stampsMs.put(partition, response.getLong());
+      response.getLong(); // The log's start.
     }
-    return response.getLong(response.position() + Long.BYTES); // After the base offset.
+    return stampsMs;
   }
 
   @Override

@@ -30,7 +30,6 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 
 /**
@@ -144,11 +143,13 @@ final class EveryGroupLoad implements AutoCloseable {
         LockSupport.parkNanos(turn.dueNs() - System.nanoTime());
         TopicPartitionInfo to = partitions.get(random.nextInt(partitions.size()));
         if (!connections.containsKey(to.partition())) {
-          var partition = new TopicPartition(topic, to.partition());
-          connections.put(to.partition(), new ProduceConnection(to.leader(), partition));
+          connections.put(to.partition(), new ProduceConnection(to.leader(), topic));
         }
         long stampMs =
-            connections.get(to.partition()).send(pool.get(turn.batch()).bytes().duplicate());
+            connections
+                .get(to.partition())
+                .send(Map.of(to.partition(), pool.get(turn.batch()).bytes()))
+                .get(to.partition());
         copiesIn(stampMs - stampMs % WINDOW_MS).incrementAndGet(turn.batch());
       }
       return null;

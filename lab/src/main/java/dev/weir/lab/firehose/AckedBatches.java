@@ -16,7 +16,9 @@ final class AckedBatches {
   private long takenBeforeMs;
 
   synchronized void acknowledged(PrebuiltBatch batch, long stampMs, long behindMs) {
-    if (stampMs < takenBeforeMs) {
+    if (stampMs < 0) {
+      throw new IllegalStateException("The topic needs message.timestamp.type=LogAppendTime");
+    } else if (stampMs < takenBeforeMs) {
       throw new IllegalStateException(
           "A batch was stamped in a window whose truth is out. Is the broker's clock right?");
     }

@@ -4,6 +4,7 @@ import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -53,11 +54,13 @@ record AckedWindowSums(
    */
   List<byte[]> toRecords() {
     List<byte[]> records = new ArrayList<>();
-    for (int from = 0; from == 0 || from < sums.size(); from += GROUPS_IN_A_RECORD) {
-      int to = Math.min(sums.size(), from + GROUPS_IN_A_RECORD);
-      int counted = to == sums.size() ? 1 : 0;
+    int[] groups = sums.groups();
+    for (int from = 0; from == 0 || from < groups.length; from += GROUPS_IN_A_RECORD) {
+      int to = Math.min(groups.length, from + GROUPS_IN_A_RECORD);
+      int counted = to == groups.length ? 1 : 0;
       WireWriter out = new WireWriter().number(windowMs).number(counted).number(counted * events);
-      sums.write(from, to, out.flag(unsure).flag(last).number(behindMs));
+      sums.write(
+          Arrays.copyOfRange(groups, from, to), out.flag(unsure).flag(last).number(behindMs));
       records.add(out.toBytes());
     }
     return records;

@@ -1,23 +1,24 @@
 package dev.weir.lab.firehose;
 
-import static java.util.stream.Collectors.toMap;
-
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * A thread that follows a topic's committed records from a time on, and notes when each arrived. It
- * parses nothing, so that no record waits for work on another. The topic need not exist yet.
+ * Follows a topic's committed records from a time on, and notes when each arrived. Each partition
+ * has a consumer and a thread, which parses nothing, so that no record waits for work on another.
+ * The topic need not exist yet.
  */
 final class JudgedTopicFeed implements AutoCloseable {
 
@@ -27,13 +28,15 @@ final class JudgedTopicFeed implements AutoCloseable {
   record Arrival(long atMs, ConsumerRecord<byte[], byte[]> record) {}
 
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
-  private final Thread thread;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final KafkaSettings kafka;
+  private final long fromMs;
   private volatile RuntimeException failure;
 
   JudgedTopicFeed(KafkaSettings kafka, String topic, long fromMs) {
-    thread = new Thread(() -> follow(kafka, topic, fromMs), "follow-" + topic);
-    thread.setDaemon(true);
-    thread.start();
+    this.kafka = kafka;
+    this.fromMs = fromMs;
+    threads.execute(() -> follow(new TopicPartition(topic, 0)));
   }
 
   /** Hands over what has arrived since the last call. */
@@ -46,7 +49,7 @@ final class JudgedTopicFeed implements AutoCloseable {
     }
   }
 
-  private void follow(KafkaSettings kafka, String topic, long fromMs) {
+  private void follow(TopicPartition partition) {
     Map<String, Object> settings =
         Map.of(
             "fetch.max.wait.ms", 100,
@@ -55,8 +58,13 @@ final class JudgedTopicFeed implements AutoCloseable {
             "receive.buffer.bytes", -1);
     var consumer = kafka.consumer(settings);
     try {
-      while (!seek(consumer, topic, fromMs)) {
+      while (!seek(consumer, partition)) {
         Thread.sleep(PAUSE.toMillis());
+      }
+      if (partition.partition() == 0) {
+        IntStream.range(1, consumer.partitionsFor(partition.topic()).size())
+            .mapToObj(other -> new TopicPartition(partition.topic(), other))
+            .forEach(other -> threads.execute(() -> follow(other)));
       }
       while (true) {
         var records = consumer.poll(PAUSE);
@@ -73,18 +81,16 @@ final class JudgedTopicFeed implements AutoCloseable {
     }
   }
 
-  private static boolean seek(KafkaConsumer<?, ?> consumer, String topic, long fromMs) {
+  private boolean seek(KafkaConsumer<?, ?> consumer, TopicPartition partition) {
     try {
-      List<PartitionInfo> partitions = consumer.partitionsFor(topic);
-      Map<TopicPartition, Long> times =
-          partitions.stream()
-              .collect(toMap(p -> new TopicPartition(topic, p.partition()), p -> fromMs));
-      consumer.assign(times.keySet());
-      var ends = consumer.endOffsets(times.keySet());
-      consumer
-          .offsetsForTimes(times)
-          .forEach((p, found) -> consumer.seek(p, found == null ? ends.get(p) : found.offset()));
-      return !partitions.isEmpty();
+      if (consumer.partitionsFor(partition.topic()).isEmpty()) {
+        return false;
+      }
+      consumer.assign(List.of(partition));
+      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      var found = consumer.offsetsForTimes(Map.of(partition, fromMs)).get(partition);
+      consumer.seek(partition, found == null ? end : found.offset());
+      return true;
     } catch (TimeoutException notYet) {
       return false;
     }
@@ -92,6 +98,6 @@ final class JudgedTopicFeed implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.interrupt();
+    threads.shutdownNow();
   }
 }

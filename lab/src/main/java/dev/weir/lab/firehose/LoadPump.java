@@ -1,6 +1,10 @@
 package dev.weir.lab.firehose;
 
 import static dev.weir.kafka.KafkaFutures.await;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
@@ -8,13 +12,13 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -35,11 +39,14 @@ final class LoadPump implements AutoCloseable {
 
   private static final long CHECK_EVERY_MS = 100;
 
+  /** As many as a broker has threads to handle requests. */
+  private static final int SENDERS_FOR_A_BROKER = 8;
+
   private final KafkaSettings kafka;
   private final LoadOptions load;
   private final Admin admin;
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final List<PartitionSender> senders = new ArrayList<>();
+  private final List<BatchSender> senders = new ArrayList<>();
   private final List<Future<Void>> sending = new ArrayList<>();
 
   LoadPump(KafkaSettings kafka, LoadOptions load) {
@@ -63,11 +70,15 @@ final class LoadPump implements AutoCloseable {
             AckedWindowSums.windowOf(System.currentTimeMillis()) + AckedWindowSums.WINDOW_MS);
     long endMs = startMs + load.lengthMs();
     AckedBatches receipts = new AckedBatches();
-    PartitionSender.Shared shared = new PartitionSender.Shared(load, startMs, receipts);
-    pools.forEach(
-        (p, pool) -> senders.add(new PartitionSender(shared, p, pool, () -> leaderOf(p))));
+    var shared = new BatchSender.Shared(load.topic, endMs, receipts, this::leaders);
+    List<TopicPartitionInfo> placement = describe();
+    pools.entrySet().stream()
+        .map(each -> new PartitionSchedule(load, each.getKey(), each.getValue(), startMs))
+        .collect(groupingBy(each -> placement.get(each.partition()).replicas().get(0).id()))
+        .values()
+        .forEach(ofOneBroker -> deal(ofOneBroker, shared));
     senders.forEach(sender -> sending.add(threads.submit(sender)));
-    out.printf("Feeding %d partitions from %tT to %tT%n", senders.size(), startMs, endMs);
+    out.printf("Feeding %d partitions from %tT to %tT%n", pools.size(), startMs, endMs);
     try (var producer = kafka.producer(Map.of("compression.type", "lz4"))) {
       for (long fromMs = AckedWindowSums.windowOf(startMs);
           fromMs < endMs;
@@ -83,6 +94,14 @@ final class LoadPump implements AutoCloseable {
             toMs, truth.events(), truth.behindMs(), truth.unsure() ? "; a send failed" : "");
       }
     }
+  }
+
+  private void deal(List<PartitionSchedule> partitions, BatchSender.Shared shared) {
+    IntStream.range(0, partitions.size())
+        .boxed()
+        .collect(groupingBy(nth -> nth % SENDERS_FOR_A_BROKER, mapping(partitions::get, toList())))
+        .values()
+        .forEach(hand -> senders.add(new BatchSender(shared, hand)));
   }
 
   private void awaitAnswersBefore(long timeMs) throws InterruptedException, ExecutionException {
@@ -109,11 +128,13 @@ final class LoadPump implements AutoCloseable {
         .toList();
   }
 
-  private Optional<Node> leaderOf(int partition) {
+  private Map<Integer, Node> leaders() {
     try {
-      return Optional.ofNullable(describe().get(partition).leader());
+      return describe().stream()
+          .filter(each -> each.leader() != null)
+          .collect(toMap(TopicPartitionInfo::partition, TopicPartitionInfo::leader));
     } catch (KafkaException unreachable) {
-      return Optional.empty();
+      return Map.of();
     }
   }
 

@@ -39,7 +39,7 @@ final class PrebuiltBatch {
   }
 
   ByteBuffer bytes() {
-    return bytes.duplicate();
+    return bytes;
   }
 
   int events() {

@@ -1,54 +1,64 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.core.aggregate.GroupDictionary;
+import static dev.weir.lab.firehose.SumsArrayLayout.PER_GROUP;
+
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 
-/** The sums of those groups that have had events, in the order in which they were met. */
+/**
+ * The sums of those groups that have had events. They lie in the order of the groups' numbers, so
+ * that the judge can add up a million from each of dozens of pumps without a search.
+ */
 final class TrueSums {
-  private final GroupDictionary met = new GroupDictionary();
-  private final byte[] key = new byte[Integer.BYTES];
-  private long[] sums = {};
+  private static final int PAGE_GROUPS = 4096;
+
+  private final BitSet met = new BitSet();
+  private long[][] pages = {};
 
   /** The group is numbered as {@link SumsArrayLayout} says. */
   void add(int group, long spend, long impressions, long clicks) {
-    ByteBuffer.wrap(key).putInt(group);
-    int at = SumsArrayLayout.at(met.add(key), 0);
-    if (at == sums.length) {
-      sums = Arrays.copyOf(sums, 2 * at + SumsArrayLayout.PER_GROUP);
+    int nth = group / PAGE_GROUPS;
+    if (nth >= pages.length) {
+      pages = Arrays.copyOf(pages, 2 * nth + 1);
     }
-    sums[at + SumsArrayLayout.SPEND] += spend;
-    sums[at + SumsArrayLayout.IMPRESSIONS] += impressions;
-    sums[at + SumsArrayLayout.CLICKS] += clicks;
+    if (pages[nth] == null) {
+      pages[nth] = new long[PAGE_GROUPS * PER_GROUP];
+    }
+    met.set(group);
+    int at = SumsArrayLayout.at(group % PAGE_GROUPS, 0);
+    pages[nth][at + SumsArrayLayout.SPEND] += spend;
+    pages[nth][at + SumsArrayLayout.IMPRESSIONS] += impressions;
+    pages[nth][at + SumsArrayLayout.CLICKS] += clicks;
   }
 
   TrueSums addAll(TrueSums other) {
-    for (int nth = 0; nth < other.size(); nth++) {
-      long[] its = other.sums(nth);
-      add(other.group(nth), its[0], its[1], its[2]);
+    for (int group : other.groups()) {
+      long[] its = other.sums(group);
+      add(group, its[0], its[1], its[2]);
     }
     return this;
   }
 
-  int size() {
-    return met.size();
+  /** In ascending order. */
+  int[] groups() {
+    return met.stream().toArray();
   }
 
-  int group(int nth) {
-    return ByteBuffer.wrap(met.names().buffer()).getInt(met.names().start(nth));
+  /** Those of one of the {@link #groups}. */
+  long[] sums(int group) {
+    int at = SumsArrayLayout.at(group % PAGE_GROUPS, 0);
+    return Arrays.copyOfRange(pages[group / PAGE_GROUPS], at, at + PER_GROUP);
   }
 
-  long[] sums(int nth) {
-    return Arrays.copyOfRange(sums, SumsArrayLayout.at(nth, 0), SumsArrayLayout.at(nth + 1, 0));
-  }
-
-  void write(int from, int to, WireWriter out) {
-    out.number(to - from);
-    for (int nth = from; nth < to; nth++) {
-      out.number(group(nth));
-      for (long sum : sums(nth)) {
+  void write(int[] ascendingGroups, WireWriter out) {
+    out.number(ascendingGroups.length);
+    int previous = 0;
+    for (int group : ascendingGroups) {
+      out.number(group - previous);
+      previous = group;
+      for (long sum : sums(group)) {
         out.number(sum);
       }
     }
@@ -56,8 +66,10 @@ final class TrueSums {
 
   static TrueSums read(WireReader in) {
     TrueSums read = new TrueSums();
+    int group = 0;
     for (int left = in.count(); left > 0; left--) {
-      read.add(in.integer(), in.number(), in.number(), in.number());
+      group += in.integer();
+      read.add(group, in.number(), in.number(), in.number());
     }
     return read;
   }

@@ -52,9 +52,9 @@ final class TruthComparison {
         SumsArrayLayout.NAMES.stream().map(name -> widest(closings, name)).toList();
     open = unlisted.stream().anyMatch(PublishedBound::isOpen);
     Map<List<String>, Row> left = new HashMap<>(rows);
-    for (int nth = 0; nth < truth.sums().size(); nth++) {
-      long[] sums = truth.sums().sums(nth);
-      List<String> name = SumsArrayLayout.nameOf(truth.sums().group(nth));
+    for (int group : truth.sums().groups()) {
+      long[] sums = truth.sums().sums(group);
+      List<String> name = SumsArrayLayout.nameOf(group);
       Row row = left.remove(name);
       boolean exists = sums[SumsArrayLayout.IMPRESSIONS] + sums[SumsArrayLayout.CLICKS] > 0;
       groups += exists ? 1 : 0;

@@ -135,6 +135,11 @@ public record WindowReport(
   /** The value with so large a share of the others below it, or NaN if there is none. */
   public static double quantile(List<Double> values, double share) {
     long below = Math.min((long) (share * values.size()), Math.max(0, values.size() - 1));
-    return values.stream().sorted().skip(below).findFirst().orElse(Double.NaN);
+    return values.stream()
+        .mapToDouble(Double::doubleValue)
+        .sorted()
+        .skip(below)
+        .findFirst()
+        .orElse(Double.NaN);
   }
 }

@@ -172,8 +172,8 @@ class ForgedBatchesIT {
     batch.putInt(ATTRIBUTES_AT - Integer.BYTES, (int) crc.getValue());
     try (Admin admin = site.kafka().admin()) {
       Node leader = admin.describeCluster().nodes().get().iterator().next();
-      try (var connection = new ProduceConnection(leader, new TopicPartition(site.input(), 0))) {
-        connection.write(batch.flip());
+      try (var connection = new ProduceConnection(leader, site.input())) {
+        connection.send(Map.of(0, batch.flip()));
       }
     }
   }
