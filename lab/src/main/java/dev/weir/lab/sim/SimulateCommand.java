@@ -17,6 +17,7 @@ import dev.weir.lab.sim.study.NodeLossStudy;
 import dev.weir.lab.sim.study.RealNodeBurstStudy;
 import dev.weir.lab.sim.study.ReferenceWidthStudy;
 import dev.weir.lab.sim.study.RescueStudy;
+import dev.weir.lab.sim.study.SketchStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.SmallGroupStarvationStudy;
 import dev.weir.lab.sim.study.SparseTotalsStudy;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
       UnreadInputStudy.class,
       GatewayTotalsStudy.class,
       CampaignTotalsStudy.class,
+      SketchStudy.class,
       SparseTotalsStudy.class,
       MutationStudy.class,
       LoadShedderStudy.class,

@@ -1,0 +1,170 @@
+package dev.weir.core.sketch;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * A weighted histogram of whole numbers, which answers any percentile.
+ *
+ * <p>As in Flink, the percentile p of n values lies at the position p·(n − 1) among them, counted
+ * from 0, and is interpolated if that is between two. With every event read, only the width of a
+ * {@linkplain LogBuckets bucket} is unknown, and the bound never misses. Otherwise the position
+ * gets a bound, and both ends are read off the histogram (Woodruff's interval).
+ */
+public final class PercentileSketch extends Sketch {
+  private static final double EXACT_BELOW = 0x1p53;
+
+  private SortedWeights buckets = new SortedWeights();
+
+  /** Null until an event of a sampled range is added. */
+  private ReplicateHistograms replicates;
+
+  @Override
+  public void add(long item) {
+    buckets.add(LogBuckets.of(item), UNIT);
+  }
+
+  @Override
+  void addSampled(long item, long weight, long range) {
+    int bucket = LogBuckets.of(item);
+    buckets.add(bucket, UNIT + weight);
+    replicates().add(bucket, (double) weight / UNIT, range);
+  }
+
+  private ReplicateHistograms replicates() {
+    if (replicates == null) {
+      replicates = new ReplicateHistograms();
+    }
+    return replicates;
+  }
+
+  /**
+   * The bound on a percentile, in the values' units.
+   *
+   * @param fraction from 0 to 1
+   * @param min the least legal value, or {@code Long.MIN_VALUE} if there is no limit
+   * @param max the greatest, or {@code Long.MAX_VALUE}
+   */
+  public Bound bound(double fraction, double confidence, long min, long max) {
+    double floor = min == Long.MIN_VALUE ? Bound.NO_LOW : roundedDown(min);
+    double ceiling = max == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : roundedUp(max);
+    if (isEmpty()) {
+      return isComplete() ? Bound.UNDEFINED : inexact(Double.NaN, floor, ceiling);
+    }
+    IntToDoubleFunction lowest = bucket -> roundedDown(Math.max(min, LogBuckets.lowest(bucket)));
+    IntToDoubleFunction highest = bucket -> roundedUp(Math.min(max, LogBuckets.highest(bucket)));
+    double last = (double) buckets.total() / UNIT - 1;
+    double position = fraction * last;
+    double low = valueAt(position, lowest);
+    double high = valueAt(position, highest);
+    double estimate = (low + high) / 2;
+    if (isComplete()) {
+      return new Bound(estimate, low, high);
+    } else if (Double.isInfinite(missingEvents() + hiddenEvents())) {
+      return inexact(estimate, floor, ceiling);
+    }
+    double chance = chanceArm(fraction, last + 1, ConfidenceConstants.stated(confidence));
+    double from = position - arm(chance, 1 - fraction);
+    double to = position + arm(chance, fraction);
+    return inexact(
+        estimate,
+        from >= 0 ? valueAt(from, lowest) : floor,
+        to <= last ? valueAt(to, highest) : ceiling);
+  }
+
+  /** By how many events the draw may have moved the position, as far as the sample shows. */
+  private double chanceArm(double fraction, double events, ConfidenceConstants constants) {
+    if (replicates == null) {
+      return 0;
+    }
+    double effect = replicates.designEffect(bucketAt(fraction * (events - 1)), constants.z());
+    double variance = effect * replicates.independentVariance();
+    return constants.arm(variance * fraction * (1 - fraction), variance / events);
+  }
+
+  /** An unseen event on one side of the position moves it by {@code pull} toward that side. */
+  private double arm(double chance, double pull) {
+    return StrictMath.hypot(chance, pull * hiddenEvents()) + pull * missingEvents();
+  }
+
+  private double valueAt(double position, IntToDoubleFunction valueOfBucket) {
+    double whole = Math.floor(position);
+    double before = valueOfBucket.applyAsDouble(bucketAt(whole));
+    double after = valueOfBucket.applyAsDouble(bucketAt(Math.ceil(position)));
+    return before + (position - whole) * (after - before);
+  }
+
+  private int bucketAt(double position) {
+    int index = 0;
+    long passed = buckets.weight(0);
+    while (index + 1 < buckets.size() && (double) passed <= position * UNIT) {
+      passed += buckets.weight(++index);
+    }
+    return buckets.key(index);
+  }
+
+  /** An end that rests on chance may be wrong, so the bound must not look exact. */
+  private static Bound inexact(double estimate, double low, double high) {
+    return low < high
+        ? new Bound(estimate, low, high)
+        : new Bound(estimate, low, Math.max(high + 0.5, Math.nextUp(high)));
+  }
+
+  private static double roundedDown(long value) {
+    double near = (double) value;
+    return Math.abs(near) < EXACT_BELOW ? near : Math.nextDown(near);
+  }
+
+  private static double roundedUp(long value) {
+    double near = (double) value;
+    return Math.abs(near) < EXACT_BELOW ? near : Math.nextUp(near);
+  }
+
+  @Override
+  double largestRun() {
+    return replicates == null ? 0 : replicates.largestRun();
+  }
+
+  @Override
+  void mergeItems(Sketch other) {
+    PercentileSketch its = (PercentileSketch) other;
+    buckets.addAll(its.buckets);
+    if (its.replicates != null) {
+      replicates().merge(its.replicates);
+    }
+  }
+
+  @Override
+  public PercentileSketch copy() {
+    PercentileSketch copy = new PercentileSketch();
+    copy.merge(this);
+    return copy;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return buckets.size() == 0;
+  }
+
+  @Override
+  public long heapBytes() {
+    return 48 + buckets.heapBytes() + (replicates == null ? 0 : 64 + replicates.heapBytes());
+  }
+
+  @Override
+  void writeItems(WireWriter out) {
+    buckets.write(out, isSampled() ? 1 : UNIT);
+    if (isSampled()) {
+      replicates.write(out);
+    }
+  }
+
+  @Override
+  void readItems(WireReader in) {
+    buckets = SortedWeights.read(in, isSampled() ? 1 : UNIT);
+    replicates = isSampled() ? ReplicateHistograms.read(in) : null;
+  }
+}

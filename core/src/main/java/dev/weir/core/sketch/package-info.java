@@ -1,0 +1,2 @@
+/** Percentiles and distinct counts: summaries that merge exactly, and their bounds. */
+package dev.weir.core.sketch;
