@@ -8,9 +8,11 @@ import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.Sources;
+import dev.weir.engine.CurrentLogEnds;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
+import dev.weir.kafka.log.TopicEndsProbe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,7 @@ public final class AdHocInput implements Sources.Numbering {
   public record Located(
       List<OffsetStretch> stretches, OptionalLong retainedFromMs, boolean isHeldBack) {}
 
+  private final KafkaSettings kafka;
   private final Admin admin;
   private final InputPartitions partitions;
   private final List<TopicPartition> all;
@@ -49,13 +52,14 @@ public final class AdHocInput implements Sources.Numbering {
 
   /** The admin client is used until {@link #locate} returns. */
   public AdHocInput(KafkaSettings kafka, Admin admin, Job job) {
+    this.kafka = kafka;
     this.admin = admin;
     long read = job.sourcesOf(job.queries().get(0));
     Map<String, Integer> counts = new TreeMap<>();
     for (int source = 0; source < job.sources().count(); source++) {
       String topic = job.topics().get(source);
       if (Sources.has(read, source)) {
-        counts.put(topic, partitionCount(kafka, topic));
+        counts.put(topic, partitionCount(topic));
         if (!hasBrokersStamps(topic)) {
           stampedByProducers.add(topic);
         }
@@ -66,10 +70,9 @@ public final class AdHocInput implements Sources.Numbering {
     all = IntStream.range(0, count).mapToObj(partitions::at).toList();
   }
 
-  private int partitionCount(KafkaSettings kafka, String topic) {
+  private int partitionCount(String topic) {
     try {
-      var described = admin.describeTopics(List.of(topic)).topicNameValues().get(topic);
-      return await(described).partitions().size();
+      return TopicEndsProbe.await(kafka, topic).offsets().size();
     } catch (UnknownTopicOrPartitionException e) {
       throw new SetupException(
           "There is no topic %s at %s. Check the job file.".formatted(topic, kafka.bootstrap()), e);
@@ -112,7 +115,7 @@ public final class AdHocInput implements Sources.Numbering {
    */
   public Located locate(long fromMs, long toMs) {
     TimeSearch search = new TimeSearch(admin);
-    Map<TopicPartition, Long> ends = offsets(OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    Map<TopicPartition, Long> ends = new CurrentLogEnds(kafka, admin).of(all);
     Map<TopicPartition, Long> visible = offsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     Map<TopicPartition, TimeSearch.Found> firsts = search.first(all, fromMs);
     Map<TopicPartition, TimeSearch.Found> beyond =

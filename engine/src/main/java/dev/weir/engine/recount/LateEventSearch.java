@@ -8,6 +8,7 @@ import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.engine.CurrentLogEnds;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -72,15 +73,15 @@ record LateEventSearch(
   private Queue<Tail> tails(Map<Integer, Long> readTo) {
     Map<Integer, Long> starts = offsets(readTo.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED);
     Map<Integer, Long> stable = offsets(readTo.keySet(), OffsetSpec.latest(), READ_COMMITTED);
-    Map<Integer, Long> ends = offsets(readTo.keySet(), OffsetSpec.latest(), READ_UNCOMMITTED);
+    var ends =
+        new CurrentLogEnds(kafka, admin).of(readTo.keySet().stream().map(input::at).toList());
     Queue<Tail> tails = new ConcurrentLinkedQueue<>();
     readTo.forEach(
         (partition, offset) -> {
           long from = Math.max(offset, starts.get(partition));
-          if (from < ends.get(partition)) {
-            tails.add(
-                new Tail(
-                    partition, from, Math.max(from, stable.get(partition)), ends.get(partition)));
+          long end = ends.get(input.at(partition));
+          if (from < end) {
+            tails.add(new Tail(partition, from, Math.max(from, stable.get(partition)), end));
           }
         });
     return tails;

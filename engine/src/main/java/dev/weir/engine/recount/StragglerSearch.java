@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.engine.CurrentLogEnds;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +21,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
 /** Finds stragglers for a job with {@code recounts: off}, by asking for offsets alone. */
-record StragglerSearch(Admin admin, InputPartitions input, JobManifest version) {
+record StragglerSearch(
+    KafkaSettings kafka, Admin admin, InputPartitions input, JobManifest version) {
 
   /** How many lie between the previous result's end and the place where a window now begins. */
   long before(long windowMs, PublishedOffsetRanges known) {
@@ -30,12 +33,12 @@ record StragglerSearch(Admin admin, InputPartitions input, JobManifest version) 
             .filter(each -> !version.isByArrival(each.topic()))
             .toList();
     // In this order, all that is before an end was searched, and none of it deleted meanwhile.
-    var ends = list(partitions, OffsetSpec.latest());
+    var ends = new CurrentLogEnds(kafka, admin).of(partitions);
     var found = new TimeSearch(admin).first(partitions, windowMs);
     var logStarts = list(partitions, OffsetSpec.earliest());
     List<MergeDecision.Used> starts = new ArrayList<>();
     for (TopicPartition each : partitions) {
-      long start = found.containsKey(each) ? found.get(each).offset() : ends.get(each).offset();
+      long start = found.containsKey(each) ? found.get(each).offset() : ends.get(each);
       if (start > logStarts.get(each).offset()) {
         var extent = new PartitionWindowOffsets(start, start, false);
         starts.add(new MergeDecision.Used(input.numberOf(each), false, extent, false));

@@ -116,7 +116,7 @@ final class WindowRecountState {
     } else if (!version.byArrival()) {
       laterEdges.complete(known);
       stragglersBefore =
-          new StragglerSearch(context.admin(), context.partitions(), version)
+          new StragglerSearch(context.kafka(), context.admin(), context.partitions(), version)
               .before(windowMs, known);
     }
   }

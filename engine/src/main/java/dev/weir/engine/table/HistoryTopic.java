@@ -31,6 +31,10 @@ final class HistoryTopic implements AutoCloseable {
     return new TopicNames(table.namespace()).table(table.id());
   }
 
+  TopicPartition partition() {
+    return partition;
+  }
+
   boolean exists() {
     return !reader.partitionsOf(partition.topic()).isEmpty();
   }

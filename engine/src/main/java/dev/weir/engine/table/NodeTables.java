@@ -8,6 +8,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableHistory;
@@ -52,7 +53,10 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
       schedule = first;
       var host =
           new TableKeeper.Host(
-              context.kafka(), context.admin(), context.clock()::nowMs, () -> spareBytes());
+              context.kafka(),
+              topic -> new TopicEndsProbe(context.kafka(), topic),
+              context.clock()::nowMs,
+              () -> spareBytes());
       keeper = new TableKeeper(host, table, () -> schedule);
       thread = context.start("table", keeper);
       gauge("rows", "Rows of a followed table", () -> latest().rows());

@@ -7,6 +7,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableHistory;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -49,11 +49,15 @@ final class StepWriter implements AutoCloseable {
   private boolean hasMarked;
 
   StepWriter(
-      KafkaSettings kafka, Admin admin, FollowedTable table, TableHistory history, long nowMs) {
+      KafkaSettings kafka,
+      TopicEndsProbe probe,
+      FollowedTable table,
+      TableHistory history,
+      long nowMs) {
     this.kafka = kafka;
     this.table = table;
     this.history = history;
-    copier = new TableCopier(kafka, admin, table, history.source(), nowMs);
+    copier = new TableCopier(kafka, probe, table, history.source(), nowMs);
     producer =
         kafka.producer(
             Map.of(

@@ -2,6 +2,8 @@ package dev.weir.engine.table;
 
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.TopicEnds;
+import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
@@ -10,6 +12,7 @@ import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,9 +23,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -40,6 +43,7 @@ final class TableCopier implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
   private static final long LOOK_EVERY_MS = 100;
+  private static final Duration LOOK_PATIENCE = Duration.ofSeconds(6);
 
   /** Kafka's cleaner needs two passes, 15 s apart, to remove a tombstone. */
   private static final long SWEEP_AFTER_MS = 15_000;
@@ -52,11 +56,12 @@ final class TableCopier implements AutoCloseable {
   private record Look(long askedMs, SourceReach before, CompletableFuture<TopicEnds> ends) {}
 
   private final KafkaSettings kafka;
-  private final Admin admin;
+  private final TopicEndsProbe probe;
   private final FollowedTable table;
   private final RowParser parser;
   private TimeOrderedRecords records;
   private List<Long> heardEnds = List.of();
+  private List<Node> leaders = List.of();
   private String topicId;
   private long freshMs;
   private Look look;
@@ -94,9 +99,15 @@ final class TableCopier implements AutoCloseable {
   private final Map<ByteBuffer, Integer> placeByKey = new HashMap<>();
   private int bytes;
 
-  TableCopier(KafkaSettings kafka, Admin admin, FollowedTable table, SourceReach from, long nowMs) {
+  /** Takes over a probe of the table's topic, and closes it. */
+  TableCopier(
+      KafkaSettings kafka,
+      TopicEndsProbe probe,
+      FollowedTable table,
+      SourceReach from,
+      long nowMs) {
     this.kafka = kafka;
-    this.admin = admin;
+    this.probe = probe;
     this.table = table;
     parser = new RowParser(table);
     topicId = from.topicId();
@@ -170,7 +181,7 @@ final class TableCopier implements AutoCloseable {
       hasHeard = true;
       hear();
     } else if (look == null || (hasHeard && Math.abs(nowMs - look.askedMs) > LOOK_EVERY_MS)) {
-      look = new Look(nowMs, reach(), TopicEnds.ask(admin, table.topic()));
+      look = new Look(nowMs, reach(), probe.ask(LOOK_PATIENCE));
       hasHeard = false;
     }
   }
@@ -204,7 +215,9 @@ final class TableCopier implements AutoCloseable {
     }
     goal = goal == null ? look : goal;
     heardEnds = ends.offsets();
-    if (records == null || positions.length < ends.offsets().size()) {
+    // A consumer would stay with a deposed leader, which answers with nothing new.
+    if (records == null || !leaders.equals(ends.leaders())) {
+      leaders = ends.leaders();
       open(ends.offsets().size());
     }
   }
@@ -224,7 +237,7 @@ final class TableCopier implements AutoCloseable {
     closeConsumer();
     offsets = Arrays.copyOf(offsets, Math.max(offsets.length, partitions));
     positions = Arrays.copyOf(met == null ? offsets : positions, partitions);
-    records = new TimeOrderedRecords(kafka, table.topic(), positions);
+    records = new TimeOrderedRecords(kafka, table.topic(), leaders, positions);
   }
 
   private TopicPartition partition(int number) {
@@ -341,5 +354,6 @@ final class TableCopier implements AutoCloseable {
   @Override
   public void close() {
     closeConsumer();
+    probe.close();
   }
 }

@@ -1,18 +1,20 @@
 package dev.weir.engine.table;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.ProvenEnd;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
+import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
@@ -32,7 +34,11 @@ final class TableKeeper implements WorkerThread.Task {
   private static final long WRITERS_REST_MS = 30;
 
   /** What a keeper needs of its node. Any thread may call these. */
-  record Host(KafkaSettings kafka, Admin admin, LongSupplier nowMs, LongSupplier spareBytes) {}
+  record Host(
+      KafkaSettings kafka,
+      Function<String, TopicEndsProbe> probeOf,
+      LongSupplier nowMs,
+      LongSupplier spareBytes) {}
 
   private final Host host;
   private final FollowedTable table;
@@ -178,7 +184,7 @@ final class TableKeeper implements WorkerThread.Task {
     long nowMs = host.nowMs.getAsLong();
     SettlingSchedule times = schedule.get();
     if (writer == null && isOverdue(times, nowMs)) {
-      writer = new StepWriter(host.kafka, host.admin, table, history, nowMs);
+      writer = new StepWriter(host.kafka, host.probeOf.apply(table.topic()), table, history, nowMs);
       ownOffset = TableStep.NO_OFFSET;
     }
     if (writer == null) {
@@ -193,6 +199,8 @@ final class TableKeeper implements WorkerThread.Task {
       follow();
       if (history.lastOffset() != ownOffset) {
         stopWriting();
+        // If it reads from a deposed leader, this throws, and it connects again.
+        new ProvenEnd(topic.partition(), ownOffset + 1).requireReachedBy(topic.end());
       }
     }
     return written.isPresent();

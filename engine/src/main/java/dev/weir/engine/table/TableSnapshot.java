@@ -3,13 +3,13 @@ package dev.weir.engine.table;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.util.List;
 import java.util.Optional;
-import org.apache.kafka.clients.admin.Admin;
 
 /**
  * A table as its topic has it now, read with no node and no history.
@@ -29,8 +29,8 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
   public static TableSnapshot take(KafkaSettings kafka, FollowedTable table) {
     TableRows rows = new TableRows(table);
     long progressMs = System.currentTimeMillis();
-    try (Admin admin = kafka.admin();
-        var copier = new TableCopier(kafka, admin, table, SourceReach.NOTHING, progressMs)) {
+    var probe = new TopicEndsProbe(kafka, table.topic());
+    try (var copier = new TableCopier(kafka, probe, table, SourceReach.NOTHING, progressMs)) {
       while (copier.reach().freshMs() == 0) {
         long nowMs = System.currentTimeMillis();
         List<Long> before = copier.reach().offsets();

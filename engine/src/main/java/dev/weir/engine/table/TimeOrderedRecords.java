@@ -1,14 +1,17 @@
 package dev.weir.engine.table;
 
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.KafkaInternalRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -28,16 +31,32 @@ final class TimeOrderedRecords implements AutoCloseable {
   private final List<ArrayDeque<ConsumerRecord<byte[], byte[]>>> fetched;
   private final long[] positions;
 
-  TimeOrderedRecords(KafkaSettings kafka, String topic, long[] from) {
+  /** It starts from the leaders and reads only them, since any other broker may be out of date. */
+  TimeOrderedRecords(KafkaSettings kafka, String topic, List<Node> leaders, long[] from) {
     positions = from.clone();
     partitions =
         IntStream.range(0, from.length).mapToObj(p -> new TopicPartition(topic, p)).toList();
     fetched =
         partitions.stream().map(any -> new ArrayDeque<ConsumerRecord<byte[], byte[]>>()).toList();
+    String addresses =
+        leaders.stream()
+            .distinct()
+            .map(KafkaInternalRules::address)
+            .collect(Collectors.joining(","));
     // A fetch that waits for idle partitions holds up the one that is needed.
     consumer =
-        kafka.consumer(
-            Map.of("max.poll.records", 500, "request.timeout.ms", 5000, "fetch.max.wait.ms", 10));
+        kafka
+            .at(addresses)
+            .consumer(
+                Map.of(
+                    "max.poll.records",
+                    500,
+                    "request.timeout.ms",
+                    5000,
+                    "fetch.max.wait.ms",
+                    10,
+                    "client.rack",
+                    ""));
     consumer.assign(partitions);
     partitions.forEach(each -> consumer.seek(each, from[each.partition()]));
   }

@@ -253,6 +253,14 @@ public final class BrokerClient implements AutoCloseable {
     return Optional.ofNullable(metadata.fetch().nodeById(id));
   }
 
+  /** One at random, which at first is a bootstrap address. */
+  Optional<Node> anyBroker() {
+    List<Node> all = metadata.fetch().nodes();
+    return all.isEmpty()
+        ? Optional.empty()
+        : Optional.of(all.get(ThreadLocalRandom.current().nextInt(all.size())));
+  }
+
   /** How often it has connected to a broker, or to one such address of it. */
   public int connectionsMadeTo(Node broker) {
     return connectionsMade.getOrDefault(broker.idString(), 0);

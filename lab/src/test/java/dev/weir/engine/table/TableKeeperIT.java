@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.TopicEnds;
+import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.lab.e2e.SharedKafka;
 import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.JobFile;
@@ -16,15 +18,15 @@ import dev.weir.query.table.FollowedRowProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -164,16 +166,18 @@ class TableKeeperIT {
   @Test
   void noPaneIsSettledOnOldRowsWhileTheTopicCannotBeRead() {
     AtomicBoolean isCutOff = new AtomicBoolean();
-    InvocationHandler calls =
-        (proxy, method, arguments) -> {
-          if (isCutOff.get()) {
-            throw new TopicAuthorizationException("The test has taken the right away");
-          }
-          return method.invoke(admin, arguments);
-        };
-    Class<?>[] type = {Admin.class};
     TableKeeper keeper =
-        start((Admin) Proxy.newProxyInstance(getClass().getClassLoader(), type, calls));
+        start(
+            topic ->
+                new TopicEndsProbe(kafka, topic) {
+                  @Override
+                  public CompletableFuture<TopicEnds> ask(Duration patience) {
+                    if (isCutOff.get()) {
+                      throw new TopicAuthorizationException("The test has taken the right away");
+                    }
+                    return super.ask(patience);
+                  }
+                });
     settle();
 
     isCutOff.set(true);
@@ -216,7 +220,13 @@ class TableKeeperIT {
       KafkaFutures.await(producer.send(new ProducerRecord<>(binary.topic(), new byte[1], value)));
       TableRows rows = new TableRows(binary);
       long sentMs = nowMs();
-      try (var copier = new TableCopier(kafka, admin, binary, SourceReach.NOTHING, sentMs)) {
+      try (var copier =
+          new TableCopier(
+              kafka,
+              new TopicEndsProbe(kafka, binary.topic()),
+              binary,
+              SourceReach.NOTHING,
+              sentMs)) {
         Runnable copy = () -> rows.apply(copier.next(rows, 0, 0, 1000, sentMs));
         runUntil(
             () -> {
@@ -261,11 +271,11 @@ class TableKeeperIT {
   }
 
   private TableKeeper start() {
-    return start(admin);
+    return start(topic -> new TopicEndsProbe(kafka, topic));
   }
 
-  private TableKeeper start(Admin asked) {
-    var host = new TableKeeper.Host(kafka, asked, this::nowMs, () -> spareBytes);
+  private TableKeeper start(Function<String, TopicEndsProbe> probeOf) {
+    var host = new TableKeeper.Host(kafka, probeOf, this::nowMs, () -> spareBytes);
     keepers.add(new TableKeeper(host, table, () -> new SettlingSchedule(List.of(1000L))));
     return keepers.get(keepers.size() - 1);
   }
