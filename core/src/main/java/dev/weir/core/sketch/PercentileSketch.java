@@ -19,19 +19,29 @@ public final class PercentileSketch extends Sketch {
 
   private SortedWeights buckets = new SortedWeights();
 
+  private long least = Long.MAX_VALUE;
+  private long greatest = Long.MIN_VALUE;
+
   /** Null until an event of a sampled range is added. */
   private ReplicateHistograms replicates;
 
   @Override
   public void add(long item) {
-    buckets.add(LogBuckets.of(item), UNIT);
+    buckets.add(note(item), UNIT);
   }
 
   @Override
   void addSampled(long item, long weight, long range) {
-    int bucket = LogBuckets.of(item);
+    int bucket = note(item);
     buckets.add(bucket, UNIT + weight);
     replicates().add(bucket, (double) weight / UNIT, range);
+  }
+
+  /** Notes an item among the extremes, and gives its bucket. */
+  private int note(long item) {
+    least = Math.min(least, item);
+    greatest = Math.max(greatest, item);
+    return LogBuckets.of(item);
   }
 
   private ReplicateHistograms replicates() {
@@ -49,13 +59,15 @@ public final class PercentileSketch extends Sketch {
    * @param max the greatest, or {@code Long.MAX_VALUE}
    */
   public Bound bound(double fraction, double confidence, long min, long max) {
-    double floor = min == Long.MIN_VALUE ? Bound.NO_LOW : roundedDown(min);
-    double ceiling = max == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : roundedUp(max);
+    double floor = min == Long.MIN_VALUE ? Bound.NO_LOW : roundedDown(Math.min(min, least));
+    double ceiling =
+        max == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : roundedUp(Math.max(max, greatest));
     if (isEmpty()) {
       return isComplete() ? Bound.UNDEFINED : inexact(Double.NaN, floor, ceiling);
     }
-    IntToDoubleFunction lowest = bucket -> roundedDown(Math.max(min, LogBuckets.lowest(bucket)));
-    IntToDoubleFunction highest = bucket -> roundedUp(Math.min(max, LogBuckets.highest(bucket)));
+    IntToDoubleFunction lowest = bucket -> roundedDown(Math.max(least, LogBuckets.lowest(bucket)));
+    IntToDoubleFunction highest =
+        bucket -> roundedUp(Math.min(greatest, LogBuckets.highest(bucket)));
     double last = (double) buckets.total() / UNIT - 1;
     double position = fraction * last;
     double low = valueAt(position, lowest);
@@ -132,6 +144,8 @@ public final class PercentileSketch extends Sketch {
   void mergeItems(Sketch other) {
     PercentileSketch its = (PercentileSketch) other;
     buckets.addAll(its.buckets);
+    least = Math.min(least, its.least);
+    greatest = Math.max(greatest, its.greatest);
     if (its.replicates != null) {
       replicates().merge(its.replicates);
     }
@@ -151,12 +165,16 @@ public final class PercentileSketch extends Sketch {
 
   @Override
   public long heapBytes() {
-    return 48 + buckets.heapBytes() + (replicates == null ? 0 : 64 + replicates.heapBytes());
+    return 64 + buckets.heapBytes() + (replicates == null ? 0 : 64 + replicates.heapBytes());
   }
 
   @Override
   void writeItems(WireWriter out) {
     buckets.write(out, isSampled() ? 1 : UNIT);
+    if (!isEmpty()) {
+      out.number(least - LogBuckets.lowest(buckets.key(0)));
+      out.number(LogBuckets.highest(buckets.key(buckets.size() - 1)) - greatest);
+    }
     if (isSampled()) {
       replicates.write(out);
     }
@@ -165,6 +183,10 @@ public final class PercentileSketch extends Sketch {
   @Override
   void readItems(WireReader in) {
     buckets = SortedWeights.read(in, isSampled() ? 1 : UNIT);
+    if (!isEmpty()) {
+      least = LogBuckets.lowest(buckets.key(0)) + in.number();
+      greatest = LogBuckets.highest(buckets.key(buckets.size() - 1)) - in.number();
+    }
     replicates = isSampled() ? ReplicateHistograms.read(in) : null;
   }
 }

@@ -68,7 +68,7 @@ class SketchTest {
       for (int sign : new int[] {1, -1}) {
         long[] values = LongStream.generate(() -> sign * logNormal(3)).limit(size).toArray();
         PercentileSketch sketch = percentilesOf(values);
-        assertThat(sketch.toBytes().length).isLessThanOrEqualTo(Math.min(4096, 4 + 4 * size));
+        assertThat(sketch.toBytes().length).isLessThanOrEqualTo(Math.min(4096, 10 + 4 * size));
         Arrays.sort(values);
         for (double fraction : new double[] {0, 0.01, 0.5, 0.95, 0.999, 1}) {
           double position = fraction * (size - 1);
