@@ -91,7 +91,7 @@ final class CoverageAuditMetrics {
   }
 
   private void bindBases(Scope scope, String range) {
-    for (Basis basis : Basis.values()) {
+    for (Basis basis : CoverageAudit.BASES) {
       Tags tags = Tags.of("query", scope.query, "range", range, "basis", tag(basis));
       bind("weir.audit.", tags, () -> audit(scope).map(a -> a.byBasis().get(basis)));
     }

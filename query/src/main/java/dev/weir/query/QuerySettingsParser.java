@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Measure;
@@ -114,6 +115,13 @@ final class QuerySettingsParser {
     return List.copyOf(measures);
   }
 
+  /** A distinct count is only within ±2.6% at best, and would always be flagged at the usual 1%. */
+  private static double defaultTarget(SqlQuery sql) {
+    return sql.measures().stream().anyMatch(m -> m.numerator().kind() == Aggregate.Kind.DISTINCT)
+        ? 0.03
+        : 0.01;
+  }
+
   private static Query query(
       JobFileYamlNode entry, SqlQuery sql, List<ComposedQuery.Column> columns) {
     return new Query(
@@ -121,7 +129,7 @@ final class QuerySettingsParser {
         sql.groupBy(),
         sql.where(),
         measures(sql, columns),
-        entry.find("target").map(target -> target.percentage(0, 100)).orElse(0.01),
+        entry.find("target").map(target -> target.percentage(0, 100)).orElse(defaultTarget(sql)),
         entry.find("confidence").map(level -> level.percentage(50, 100)).orElse(0.95),
         entry.find("deadline").map(deadline -> deadline.durationMs(100, 3_600_000)).orElse(2000L),
         sql.aliases());

@@ -55,7 +55,10 @@ public final class JobExplanation {
           "Table %s follows topic %s. A change is seen within two %s."
               .formatted(table.name(), table.topic(), job.composes() ? "panes" : "windows"));
     }
-    lines.add("Every measure is exact while nodes have the CPU to decode every event.");
+    lines.add(
+        compiled.sketchedSources() == 0
+            ? "Every measure is exact while nodes have the CPU to decode every event."
+            : "Every measure but a sketch is exact while nodes have the CPU to decode every event.");
     String source =
         job.keyGivesStratum() && hasKeys(Sources.ALL)
             ? "the record's key"
@@ -65,7 +68,10 @@ public final class JobExplanation {
             ? "With less, events are sampled as one stratum."
             : "With less, events are sampled within strata of %s, read from %s."
                 .formatted(names(job.strata()), source));
-    if (!Decoders.hasCheapPeek(job)) {
+    if (compiled.sketchedSources() != 0) {
+      lines.add(
+          "A sketch needs every event that is read of its topic, so those are never sampled in that way.");
+    } else if (!Decoders.hasCheapPeek(job)) {
       lines.add(
           "This job must decode an event to learn its stratum or size, so sampling saves little.");
     }
@@ -145,6 +151,8 @@ public final class JobExplanation {
           ("%s: %s may be negative, so its two signs are sampled and bounded apart. A min of 0,"
                   + " if true, avoids that and costs less.")
               .formatted(label, job.fields().get(measure.numerator().field()).name()));
+    } else if (measure.numerator().isSketch()) {
+      lines.add(label + ": " + describeSketch(measure.numerator(), output.query().target()));
     } else if (!measure.isOfSums()) {
       lines.add(label + ": " + describeExtreme(measure.numerator()));
     } else if (measure.denominator().isEmpty()) {
@@ -156,13 +164,31 @@ public final class JobExplanation {
     }
   }
 
+  private String describeSketch(Aggregate sketch, double target) {
+    String field = job.fields().get(sketch.field()).name();
+    boolean isDistinct = sketch.kind() == Aggregate.Kind.DISTINCT;
+    double best = isDistinct ? 0.026 : 0.01;
+    return "%s, within %s%% if every event is read. %s%s"
+        .formatted(
+            isDistinct
+                ? "a count of distinct " + field + " from a sketch"
+                : "percentile " + percent(sketch.fraction()) + " of " + field + " from a histogram",
+            percent(best),
+            isDistinct
+                ? "If ranges are skipped, its bound runs from those seen to the most that is plausible."
+                : "If ranges are skipped it widens, and is open where the sample ends.",
+            target < best
+                ? " The target is narrower than that, so rows will be flagged at any load."
+                : "");
+  }
+
   private String describeExtreme(Aggregate extreme) {
     Field field = job.fields().get(extreme.field());
     boolean isMax =
         switch (extreme.kind()) {
           case MAX -> true;
           case MIN -> false;
-          case SUM -> throw new IllegalArgumentException("A sum is no extreme");
+          case SUM, PERCENTILE, DISTINCT -> throw new IllegalArgumentException("It is no extreme");
         };
     long limit = isMax ? field.max() : field.min();
     return "the %s %s among the events that are decoded. If any are not, its bound is %s."

@@ -106,6 +106,7 @@ final class RoundBounds {
   Bound of(RoundMoments group) {
     return switch (aggregate.kind()) {
       case SUM -> ofSum(group);
+      case PERCENTILE, DISTINCT -> new Bound(Double.NaN, Bound.NO_LOW, Double.POSITIVE_INFINITY);
       case MIN -> ofExtreme(group.least, least, group.hasValue() ? group.least : most);
       case MAX -> ofExtreme(group.most, group.hasValue() ? group.most : least, most);
     };

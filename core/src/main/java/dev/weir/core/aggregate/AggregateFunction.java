@@ -16,13 +16,14 @@ public sealed interface AggregateFunction {
     return switch (aggregate.kind()) {
       case SUM -> new Sum();
       case MIN, MAX -> new Extreme(aggregate.kind());
+      case PERCENTILE, DISTINCT -> new Sketched(aggregate);
     };
   }
 
   StateColumn newState();
 
   /** For a measure of this function, in the units of its results. */
-  TotalColumn newTotals(Job job, Measure measure);
+  TotalColumn newTotals(Job job, Measure measure, double confidence);
 
   /** A sum, or a count, which is a sum of ones. */
   record Sum() implements AggregateFunction {
@@ -32,8 +33,21 @@ public sealed interface AggregateFunction {
     }
 
     @Override
-    public SumTotals newTotals(Job job, Measure measure) {
+    public SumTotals newTotals(Job job, Measure measure, double confidence) {
       return new SumTotals();
+    }
+  }
+
+  /** A percentile or a distinct count. */
+  record Sketched(Aggregate aggregate) implements AggregateFunction {
+    @Override
+    public SketchColumn newState() {
+      return new SketchColumn(aggregate);
+    }
+
+    @Override
+    public SketchTotals newTotals(Job job, Measure measure, double confidence) {
+      return new SketchTotals(job, measure, confidence);
     }
   }
 
@@ -45,7 +59,7 @@ public sealed interface AggregateFunction {
     }
 
     @Override
-    public ExtremeTotals newTotals(Job job, Measure measure) {
+    public ExtremeTotals newTotals(Job job, Measure measure, double confidence) {
       return new ExtremeTotals(job, measure);
     }
   }

@@ -94,7 +94,7 @@ public final class ExtremeColumn implements StateColumn {
     return has(group) ? Optional.of(BigDecimal.valueOf(units(group))) : Optional.empty();
   }
 
-  @Override
+  /** {@code unseenEvents} is how many more, of any legal value, the group may have had. */
   public Bound bound(int group, Job job, Measure measure, double unseenEvents) {
     return MinMaxBounds.of(
         job,

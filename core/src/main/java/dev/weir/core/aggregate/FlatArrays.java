@@ -25,9 +25,20 @@ public final class FlatArrays {
         : Arrays.copyOf(values, GroupColumn.grown(values.length, length));
   }
 
+  public static <T> T[] reserve(T[] values, int length) {
+    return length <= values.length
+        ? values
+        : Arrays.copyOf(values, GroupColumn.grown(values.length, length));
+  }
+
   /** See {@link GroupColumn#retain}. */
   public static void retain(long[] values, int[] kept) {
     retain(values, 1, kept);
+  }
+
+  public static void retain(Object[] values, int[] kept) {
+    move(values, 1, kept);
+    Arrays.fill(values, kept.length, values.length, null);
   }
 
   /** The same where each group has a row of some width. */

@@ -1,8 +1,5 @@
 package dev.weir.core.aggregate;
 
-import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.math.BigDecimal;
@@ -13,7 +10,8 @@ import java.util.Optional;
  * however the events are ordered, or split among columns that are then merged. Values are in their
  * field's whole units.
  */
-public sealed interface StateColumn extends GroupColumn permits SumColumn, ExtremeColumn {
+public sealed interface StateColumn extends GroupColumn
+    permits SumColumn, ExtremeColumn, SketchColumn {
   void add(int group, long units);
 
   /** Adds a block of events. In so short a loop their cache misses overlap. */
@@ -30,11 +28,4 @@ public sealed interface StateColumn extends GroupColumn permits SumColumn, Extre
 
   /** The value to the last digit; empty if the function has none for no events. */
   Optional<BigDecimal> exact(int group);
-
-  /**
-   * The bound on a measure that is this aggregate alone, and not a sum of signed values.
-   *
-   * @param unseenEvents how many more events, of any legal value, the group may have had
-   */
-  Bound bound(int group, Job job, Measure measure, double unseenEvents);
 }

@@ -1,8 +1,5 @@
 package dev.weir.core.aggregate;
 
-import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.math.BigDecimal;
@@ -92,14 +89,6 @@ public final class SumColumn implements StateColumn {
   public Optional<BigDecimal> exact(int group) {
     BigInteger wrapped = BigInteger.valueOf(wrapsOf(group)).shiftLeft(Long.SIZE);
     return Optional.of(new BigDecimal(wrapped.add(BigInteger.valueOf(sums[group]))));
-  }
-
-  @Override
-  public Bound bound(int group, Job job, Measure measure, double unseenEvents) {
-    return Bound.exact(value(group))
-        .allowingForRounding()
-        .plusAtMost(unseenEvents * job.mostPerEvent(measure.numerator()))
-        .times(measure.factor());
   }
 
   @Override

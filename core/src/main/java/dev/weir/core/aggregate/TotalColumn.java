@@ -6,7 +6,8 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 
 /** One measure of each group over several windows or panes, made from their rows' bounds. */
-public sealed interface TotalColumn extends GroupColumn permits SumTotals, ExtremeTotals {
+public sealed interface TotalColumn extends GroupColumn
+    permits SumTotals, ExtremeTotals, SketchTotals {
   /**
    * Adds a group's bound in one more window.
    *
@@ -18,6 +19,11 @@ public sealed interface TotalColumn extends GroupColumn permits SumTotals, Extre
   /** Allows for events that no row has, which would add at most so much to a sum. */
   void allowForUnseen(int group, double most);
 
+  /** The same for events that a draw skipped, which the weights of other rows make up for. */
+  default void allowForSkipped(int group, double most) {
+    allowForUnseen(group, most);
+  }
+
   /** Adds the same group's total over other windows, from a column of the same measure. */
   void merge(int group, TotalColumn other, int itsGroup);
 
@@ -25,6 +31,16 @@ public sealed interface TotalColumn extends GroupColumn permits SumTotals, Extre
   void mergeGroup(int group, TotalColumn other, int itsGroup);
 
   Bound bound(int group);
+
+  /** The heap that a group takes beyond its place in the column's arrays. */
+  default long ownBytes(int group) {
+    return 0;
+  }
+
+  /** The same for all groups together. */
+  default long ownBytes() {
+    return 0;
+  }
 
   void write(int group, WireWriter out);
 

@@ -5,6 +5,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,9 @@ final class BilledColumns {
       case SUM -> one.add(other);
       case MIN -> one.min(other);
       case MAX -> one.max(other);
+      case PERCENTILE, DISTINCT ->
+          throw new SetupException(
+              "A percentile or a distinct count cannot be billed across a change of job. Bill each side apart.");
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.PostAggregateExpression;
@@ -17,6 +18,8 @@ import java.util.Set;
 final class ComposedRows {
 
   private final ComposedQuery composition;
+  private final StatedMeasures measures;
+  private final boolean hasSketches;
   private final PaneInputCounts drawnOn;
   private final boolean isCrowded;
   private final ResultRows rows;
@@ -27,20 +30,41 @@ final class ComposedRows {
 
   /** {@code hasDropped} says whether the composer had too many groups. Mergers may have, too. */
   ComposedRows(
-      ComposedQuery composition, int mostRows, PaneInputCounts drawnOn, boolean hasDropped) {
+      ComposedQuery composition,
+      StatedMeasures measures,
+      int mostRows,
+      PaneInputCounts drawnOn,
+      boolean hasDropped) {
     this.composition = composition;
+    this.measures = measures;
+    hasSketches = composition.stated().hasSketches();
     this.drawnOn = drawnOn;
     isCrowded = hasDropped || drawnOn.reasons.contains(Reason.TOO_MANY_GROUPS);
     rows = new ResultRows(composition.columns().size(), mostRows);
   }
 
-  /** A row's columns, and what they say of it. Any thread may make one. */
+  /**
+   * A row's columns, and what they say of it. Any thread may make one.
+   *
+   * @param isExact whether it is so but for the error of its sketches
+   */
   record Finished(List<Bound> bounds, boolean uncertain, boolean isExact, boolean onTarget) {}
 
   Finished finish(HavingAndTopNSelector.Selected selected) {
     Bound[] bounds = new Bound[rows.measures()];
     Arrays.setAll(bounds, i -> selected.value(composition.columns().get(i)).toBound());
-    return finish(bounds, selected.uncertain());
+    if (!hasSketches) {
+      return finish(bounds, selected.uncertain());
+    }
+    Arrays.setAll(
+        bounds,
+        i -> bounds[i].withSketch(measures.sketchOf(composition.columns().get(i), selected.row())));
+    Finished row = finish(bounds, selected.uncertain());
+    // Unless it is sure of every group, a recount may add a row, or change this one's rank.
+    boolean isSettled =
+        drawnOn.unlisted[0] == 0
+            && selected.row().totals().stream().allMatch(SketchBounds::isSettled);
+    return new Finished(row.bounds(), row.uncertain(), isSettled, row.onTarget());
   }
 
   Finished finish(Bound[] bounds, boolean isUncertain) {
@@ -79,7 +103,7 @@ final class ComposedRows {
   }
 
   private int codeOf(boolean isExact, boolean onTarget) {
-    Basis basis = isExact ? Basis.EXACT : Basis.SAMPLED;
+    Basis basis = isExact ? (hasSketches ? Basis.SKETCHED : Basis.EXACT) : Basis.SAMPLED;
     if (drawnOn.unopened > 0 || drawnOn.missing > 0) {
       basis = Basis.EXTRAPOLATED;
     }

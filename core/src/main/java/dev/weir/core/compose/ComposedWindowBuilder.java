@@ -60,7 +60,11 @@ final class ComposedWindowBuilder {
     PostAggregateEvaluator ofUnseen = measures.evaluator(null, unseen);
     var rows =
         new ComposedRows(
-            composition, candidates.size(), drawnOn, columns.keepsLargest && totals.hasDropped());
+            composition,
+            measures,
+            candidates.size(),
+            drawnOn,
+            columns.keepsLargest && totals.hasDropped());
     if (composition.top().isPresent()) {
       selector.select(
           candidates, Optional.of(ofUnseen).filter(row -> unseen.get(0).high() > 0), rows::add);

@@ -46,13 +46,15 @@ record ExactOrIntervalNumber(
     return of(new BigFraction(plain.unscaledValue(), BigInteger.TEN.pow(plain.scale())));
   }
 
-  /** From a bound on a whole number. */
+  /** From a bound in whole units. Only a percentile can lie exactly between two of them. */
   static ExactOrIntervalNumber of(Bound bound, boolean mayBeNull) {
     if (Double.isNaN(bound.low())) {
       return NULL;
     }
     if (bound.isExact()) {
-      return of(new BigFraction((long) bound.low()));
+      return bound.low() == Math.rint(bound.low())
+          ? of(new BigFraction((long) bound.low()))
+          : of(BigDecimal.valueOf(bound.low()));
     }
     double low = bound.low() == Bound.NO_LOW ? Double.NEGATIVE_INFINITY : bound.low();
     return new ExactOrIntervalNumber(null, bound.estimate(), low, bound.high(), mayBeNull);

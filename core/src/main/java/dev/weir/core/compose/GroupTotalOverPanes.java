@@ -175,7 +175,12 @@ final class GroupTotalOverPanes {
   /** Allows for a pane in which the group had no row, and yet may have had events. */
   void allowFor(AbsentGroupAllowance absence) {
     for (TotalColumn other : table.others) {
-      other.allowForUnseen(row, absence.most(0));
+      // A breakdown also drops rows that it has read, and no sketch makes up for those.
+      if (absence.isByChance() && !columns.breakdown) {
+        other.allowForSkipped(row, absence.most(0));
+      } else {
+        other.allowForUnseen(row, absence.most(0));
+      }
     }
     for (int measure : columns.sums) {
       if (absence.isByChance()) {

@@ -91,6 +91,14 @@ final class PaneColumns {
     return QueryMeaning.ofPanes(job, query).equals(QueryMeaning.ofPanes(other.job, other.query));
   }
 
+  /** A sketch that is only ever a column by itself need not share its miss rate with others. */
+  double confidenceOfSketches() {
+    boolean computes =
+        composition.columns().stream()
+            .anyMatch(each -> each.value().measures().distinct().count() > 1);
+    return computes ? query.confidence() : composition.stated().confidence();
+  }
+
   int measures() {
     return query.measures().size();
   }

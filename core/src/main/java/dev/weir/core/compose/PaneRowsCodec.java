@@ -2,6 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
@@ -14,11 +15,16 @@ final class PaneRowsCodec {
 
   /** Each is written as its place in the list. */
   private static final List<Result.Basis> BASES =
-      List.of(Result.Basis.EXACT, Result.Basis.SAMPLED, Result.Basis.EXTRAPOLATED);
+      List.of(
+          Result.Basis.EXACT,
+          Result.Basis.SAMPLED,
+          Result.Basis.EXTRAPOLATED,
+          Result.Basis.SKETCHED);
 
   // The ways in which a bound is written.
   private static final int WHOLE_NUMBER = 0;
   private static final int IN_FULL = 1;
+  private static final int WITH_SKETCH = 2;
 
   // The name that was last read.
   private byte[] name = new byte[64];
@@ -67,8 +73,11 @@ final class PaneRowsCodec {
     return ofName == GroupNames.END || ofName == GroupNames.NULL;
   }
 
-  /** Whether a measure of a row is one number, or surely null. */
+  /** Whether a measure of a row is just one number, or surely null. */
   static boolean isPoint(ResultRows rows, int row, int measure) {
+    if (rows.hasSketches(measure)) {
+      return false;
+    }
     double estimate = rows.estimate(row, measure);
     return rows.isExact(measure)
         || (Double.compare(estimate, rows.low(row, measure)) == 0
@@ -83,8 +92,14 @@ final class PaneRowsCodec {
         && Double.isNaN(rows.standardError(row, measure))) {
       out.number(WHOLE_NUMBER).number(whole);
     } else {
-      out.number(IN_FULL).real(estimate).real(rows.low(row, measure));
+      SketchBytes sketch = rows.sketch(row, measure);
+      out.number(sketch == null ? IN_FULL : WITH_SKETCH)
+          .real(estimate)
+          .real(rows.low(row, measure));
       out.real(rows.high(row, measure)).real(rows.standardError(row, measure));
+      if (sketch != null) {
+        out.bytes(sketch.bytes());
+      }
     }
   }
 
@@ -109,9 +124,13 @@ final class PaneRowsCodec {
         require(in.count() == measures);
       }
       for (int m = 0; m < measures; m++) {
-        boolean isWhole = in.number() == WHOLE_NUMBER;
+        long form = in.number();
+        boolean isWhole = form == WHOLE_NUMBER;
         wholes[m] = isWhole ? (double) in.number() : 0;
         others[m] = isWhole ? null : new Bound(in.real(), in.real(), in.real(), in.real());
+        if (form == WITH_SKETCH) {
+          others[m] = others[m].withSketch(new SketchBytes(in.bytes()));
+        }
       }
       int nextBasis = in.integer();
       int nextReasons = in.integer();

@@ -60,7 +60,9 @@ final class PaneTotals {
     TotalColumn[] others = new TotalColumn[columns.others.length];
     for (int i = 0; i < others.length; i++) {
       var measure = columns.query.measures().get(columns.others[i]);
-      others[i] = AggregateFunction.of(measure.numerator()).newTotals(columns.job, measure);
+      others[i] =
+          AggregateFunction.of(measure.numerator())
+              .newTotals(columns.job, measure, columns.confidenceOfSketches());
     }
     return others;
   }
@@ -92,7 +94,8 @@ final class PaneTotals {
   }
 
   long bytes() {
-    return bytesOf(columns, size(), names().start(size()), sums.inexactBytes());
+    long ofSketches = Arrays.stream(others).mapToLong(TotalColumn::ownBytes).sum();
+    return bytesOf(columns, size(), names().start(size()), sums.inexactBytes()) + ofSketches;
   }
 
   /** What it would take if every sum were wide. */
@@ -110,7 +113,11 @@ final class PaneTotals {
     for (int measure = 0; measure < columns.measures(); measure++) {
       inexactBytes += sums.inexactBytes(number * columns.measures() + measure);
     }
-    return bytesOf(columns, 1, names().length(number), inexactBytes);
+    long bytes = bytesOf(columns, 1, names().length(number), inexactBytes);
+    for (TotalColumn other : others) {
+      bytes += other.ownBytes(number);
+    }
+    return bytes;
   }
 
   /** Keeps as many of the groups with the most events as fit. Of equal ones, it keeps the first. */

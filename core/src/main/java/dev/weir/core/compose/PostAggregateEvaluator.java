@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.PostAggregateCondition;
@@ -13,9 +14,19 @@ import java.util.List;
  * @param groupBy the fields of which {@code group} has the values
  * @param group null for a row that stands for any group that was never seen
  * @param measures the values of the query's stated measures
+ * @param totals the bounds that those were worked out from, if they are sums over panes
  */
 record PostAggregateEvaluator(
-    Job job, List<Integer> groupBy, List<String> group, List<ExactOrIntervalNumber> measures) {
+    Job job,
+    List<Integer> groupBy,
+    List<String> group,
+    List<ExactOrIntervalNumber> measures,
+    List<Bound> totals) {
+
+  PostAggregateEvaluator(
+      Job job, List<Integer> groupBy, List<String> group, List<ExactOrIntervalNumber> measures) {
+    this(job, groupBy, group, measures, List.of());
+  }
 
   /** What the bounds say of a condition, and what the estimates do. */
   record Verdict(boolean surely, boolean possibly, boolean probably) {

@@ -3,6 +3,7 @@ package dev.weir.core.compose;
 import static dev.weir.core.aggregate.SumTotals.EXACT_BELOW;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Measure;
@@ -85,6 +86,15 @@ final class StatedMeasures {
     return sources.get(measure).top();
   }
 
+  /**
+   * What a column of a row was read off; null unless it is just a percentile or a distinct count.
+   */
+  SketchBytes sketchOf(ComposedQuery.Column column, PostAggregateEvaluator row) {
+    return column.value() instanceof PostAggregateExpression.MeasureValue value
+        ? row.totals().get(numeratorOf(value.index())).sketch()
+        : null;
+  }
+
   /** Whether every column is just a measure, so that {@link #columnsOf} can be used. */
   boolean hasOnlyMeasures() {
     return ofColumns.length > 0;
@@ -153,7 +163,8 @@ final class StatedMeasures {
             return known.length;
           }
         };
-    return new PostAggregateEvaluator(columns.job, composition.stated().groupBy(), group, values);
+    return new PostAggregateEvaluator(
+        columns.job, composition.stated().groupBy(), group, values, bounds);
   }
 
   private static ExactOrIntervalNumber value(Source source, List<Bound> bounds) {

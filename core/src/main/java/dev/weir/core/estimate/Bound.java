@@ -11,9 +11,16 @@ import dev.weir.core.job.RationalFactor;
  * @param standardError of an extrapolated sum's estimate, as far as its sample shows. Totals need
  *     it, since the rest of an arm does not grow as a variance does. NaN if it is not stated.
  * @param replicates that error's {@link Replicates}, packed. NaN if they are not stated.
+ * @param sketch what a percentile or a distinct count was read off, for totals to merge. Otherwise
+ *     null.
  */
 public record Bound(
-    double estimate, double low, double high, double standardError, double replicates) {
+    double estimate,
+    double low,
+    double high,
+    double standardError,
+    double replicates,
+    SketchBytes sketch) {
 
   /** SQL's null: a ratio whose denominator is exactly zero, or a sum of no values. */
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.NaN);
@@ -38,6 +45,14 @@ public record Bound(
 
   public Bound(double estimate, double low, double high, double standardError) {
     this(estimate, low, high, standardError, Double.NaN);
+  }
+
+  public Bound(double estimate, double low, double high, double standardError, double replicates) {
+    this(estimate, low, high, standardError, replicates, null);
+  }
+
+  public Bound withSketch(SketchBytes itsSketch) {
+    return new Bound(estimate, low, high, standardError, replicates, itsSketch);
   }
 
   public Bound withError(double itsStandardError, double itsReplicates) {

@@ -1,11 +1,12 @@
 package dev.weir.core.job;
 
 /**
- * A sum, a count or an extreme over the events that pass a filter.
+ * A sum, a count, an extreme, a percentile or a distinct count over the events that pass a filter.
  *
  * @param field the field whose units are summed or compared, or {@link #COUNT}
+ * @param fraction of a percentile, from 0 to 1; otherwise 0
  */
-public record Aggregate(int field, Condition filter, Kind kind) {
+public record Aggregate(int field, Condition filter, Kind kind, double fraction) {
 
   public static final int COUNT = -1;
 
@@ -13,7 +14,9 @@ public record Aggregate(int field, Condition filter, Kind kind) {
   public enum Kind {
     SUM,
     MIN,
-    MAX;
+    MAX,
+    PERCENTILE,
+    DISTINCT;
 
     /**
      * Maps an extreme's values so that the one wanted is always the greatest, and maps them back. A
@@ -23,9 +26,14 @@ public record Aggregate(int field, Condition filter, Kind kind) {
       return switch (this) {
         case MIN -> ~units;
         case MAX -> units;
-        case SUM -> throw new IllegalStateException(this + " is no extreme");
+        case SUM, PERCENTILE, DISTINCT -> throw new IllegalStateException(this + " is no extreme");
       };
     }
+  }
+
+  /** Anything but a percentile. */
+  public Aggregate(int field, Condition filter, Kind kind) {
+    this(field, filter, kind, 0);
   }
 
   /** A sum. */
@@ -40,6 +48,16 @@ public record Aggregate(int field, Condition filter, Kind kind) {
   /** Whether it is a sum or a count. */
   public boolean isSum() {
     return kind == Kind.SUM;
+  }
+
+  /** Whether it is read off a sketch, and so may be inexact with every event read. */
+  public boolean isSketch() {
+    return kind == Kind.PERCENTILE || kind == Kind.DISTINCT;
+  }
+
+  /** Equal for aggregates that keep the same state, as all percentiles of one value do. */
+  public Aggregate state() {
+    return new Aggregate(field, filter, kind);
   }
 
   /** See {@link Kind#oriented}. */

@@ -88,6 +88,7 @@ public final class CompiledJob {
   private final List<Extreme> extremes = new ArrayList<>();
   private final List<Output> outputs;
   private final ShardFields shardFields;
+  private final long sketchedSources;
 
   public CompiledJob(Job job) {
     this(job, Stratum.MAX_BYTES, LONGEST_LABEL_BYTES);
@@ -111,6 +112,11 @@ public final class CompiledJob {
             .map(query -> compile(PositiveOrNegativePart.split(job, query)))
             .toList();
     shardFields = ShardFields.of(job);
+    sketchedSources =
+        job.queries().stream()
+            .flatMap(
+                query -> query.sketches().stream().map(sketch -> reach.of(query.where(), sketch)))
+            .reduce(0L, (one, other) -> one | other);
   }
 
   private List<Query> usersOf(int channel) {
@@ -129,7 +135,7 @@ public final class CompiledJob {
       valuesIn(measure.numerator()).ifPresent(aggregates::add);
       boolean hasTable =
           switch (measure.numerator().kind()) {
-            case SUM -> false;
+            case SUM, PERCENTILE, DISTINCT -> false;
             case MIN, MAX -> true;
           };
       if (hasTable) {
@@ -284,6 +290,11 @@ public final class CompiledJob {
   /** Whether the events of a stratum must be sampled for some count even when they have keys. */
   public boolean countsNeedDecodes() {
     return terms.stream().anyMatch(term -> term.channel() == 0 && !term.knownFromKey());
+  }
+
+  /** The set of sources that feed a sketch. Every event that is read of those is decoded. */
+  public long sketchedSources() {
+    return sketchedSources;
   }
 
   public List<Extreme> extremes() {

@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 
 /**
  * A named column of a result: {@code factor * numerator}, divided by the denominator if there is
- * one. {@code AVG(x)} is {@code SUM(x)} over the count of events in which {@code x} is present. An
- * extreme is never part of a ratio.
+ * one. {@code AVG(x)} is {@code SUM(x)} over the count of events in which {@code x} is present.
+ * Only sums and counts are ever part of a ratio.
  *
  * @param absoluteTarget an arm no wider than this is on target whatever the estimate; 0 for none
  */

@@ -59,6 +59,20 @@ public record Query(
     return Stream.concat(Stream.concat(groupBy.stream(), where.fields()), measured);
   }
 
+  /** The {@linkplain Aggregate#state states} of its percentiles and distinct counts. */
+  public List<Aggregate> sketches() {
+    return measures.stream()
+        .map(Measure::numerator)
+        .filter(Aggregate::isSketch)
+        .map(Aggregate::state)
+        .distinct()
+        .toList();
+  }
+
+  public boolean hasSketches() {
+    return measures.stream().anyMatch(measure -> measure.numerator().isSketch());
+  }
+
   public Query withMeasures(List<Measure> others) {
     return new Query(
         name, groupBy, where, others, target, confidence, deadlineMs, aliases, composition);

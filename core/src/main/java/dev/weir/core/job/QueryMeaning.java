@@ -92,7 +92,9 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
         field == Aggregate.COUNT
             ? "*"
             : describe(job, field) + (job.fields().get(field).optional() ? " or null" : "");
-    return aggregate.kind() + "(" + of + ") where " + describe(job, aggregate.filter());
+    String fraction =
+        aggregate.kind() == Aggregate.Kind.PERCENTILE ? ", " + aggregate.fraction() : "";
+    return aggregate.kind() + "(" + of + fraction + ") where " + describe(job, aggregate.filter());
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.aggregate.ExtremeColumn;
 import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -27,19 +27,19 @@ final class ExactTailRows {
   private final Job job;
   private final List<Measure> measures;
   private final TailGroups tail;
-  private final StateColumn[] states;
+  private final ExtremeColumn[] states;
   private final ResultRows rows;
   private final ResultRows.Flags flags;
   private final Quotient[] quotients;
   private final double[] row;
   private int flagCode = -1;
 
-  /** {@code states} has a column for each measure that is not made of sums. */
+  /** {@code states} has a column for each MIN or MAX. */
   ExactTailRows(
       CompiledJob compiled,
       CompiledJob.Output output,
       TailGroups tail,
-      StateColumn[] states,
+      ExtremeColumn[] states,
       ResultRows rows,
       Set<Result.Reason> reasons) {
     job = compiled.job();

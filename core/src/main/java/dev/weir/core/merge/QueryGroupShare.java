@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.job.Stratum;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -29,9 +30,14 @@ public final class QueryGroupShare {
   }
 
   boolean has(StratumToGroupCache.Member member) {
+    return has(query, member.key(query));
+  }
+
+  /** The same for a group of any query, given with null for each field outside the stratum. */
+  boolean has(int ofQuery, List<String> group) {
     // Not the hash that chose the shard, which could put all its groups in one share.
-    long hash = Hashing.komihash5_0().hashCharsToLong(groupOf(member));
-    return Math.floorMod(hash, shares) == share;
+    long hash = Hashing.komihash5_0().hashCharsToLong(String.join(SEPARATOR, group));
+    return ofQuery == query && Math.floorMod(hash, shares) == share;
   }
 
   /** The stratum that has the sums for this one and its like, which is the first of them. */

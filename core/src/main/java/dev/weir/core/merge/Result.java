@@ -167,14 +167,21 @@ public record Result(
     TOO_MANY_GROUPS
   }
 
-  /** What a row's bounds rest on, from the strongest to the weakest. */
+  /** What a row's bounds rest on. */
   public enum Basis {
     /** Every measure is exact. */
     EXACT,
     /** Every event of the window was seen, but not every one was decoded. */
     SAMPLED,
     /** Some events of the window were never looked at: they were skipped, or are missing. */
-    EXTRAPOLATED
+    EXTRAPOLATED,
+    /** Every measure is exact, or is read off a sketch that has every event. */
+    SKETCHED;
+
+    /** Whether a recount could add nothing. */
+    public boolean isSettled() {
+      return this == EXACT || this == SKETCHED;
+    }
   }
 
   /**

@@ -1,7 +1,8 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.aggregate.ExtremeColumn;
 import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.StateColumn;
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.SkippedEvents;
@@ -37,6 +38,9 @@ public final class ResultBuilder {
   private final Set<Reason> ofRowCrowded;
   private final RowBounds rowBounds;
 
+  /** Null if the query has no sketch. */
+  private final RowSketches sketches;
+
   /** Null if no offset is unread. */
   private UnreadInputEstimator unread;
 
@@ -69,6 +73,7 @@ public final class ResultBuilder {
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(sums::worstCase).toArray();
     rowBounds = new RowBounds(compiled, output, sums, worstCases);
+    sketches = query.hasSketches() ? new RowSketches(compiled, output, sums) : null;
     evicted = sums.evicted(output);
     unlistedWorstCases = worstCases.clone();
     evicted.ifPresent(
@@ -253,7 +258,12 @@ public final class ResultBuilder {
   private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
     EvictedAmounts.Lack lack = lackOf(group);
     Bound[] bounds = rowBounds.of(sampled, group, key, lack);
-    Set<Reason> reasons = judge(bounds, plannedTooSmall.get(rows.size()), lack);
+    boolean lostValues = false;
+    if (sketches != null) {
+      byte[] name = GroupNames.spell(key);
+      lostValues = sketches.fill(bounds, RowBounds.withLack(sampled, lack), name, 0, name.length);
+    }
+    Set<Reason> reasons = judge(bounds, plannedTooSmall.get(rows.size()), lack, lostValues);
     rows.append(new Result.Row(key, Arrays.asList(bounds), basis(bounds), reasons));
   }
 
@@ -262,10 +272,10 @@ public final class ResultBuilder {
     TailBounds[] bySource = new TailBounds[caps.length];
     Arrays.setAll(bySource, source -> new TailBounds(compiled, output, source, sums, skipped));
     List<Measure> measures = query.measures();
-    StateColumn[] states =
+    ExtremeColumn[] states =
         measures.stream()
-            .map(m -> m.isOfSums() ? null : tail.states(m))
-            .toArray(StateColumn[]::new);
+            .map(m -> m.isOfSums() || m.numerator().isSketch() ? null : tail.states(m))
+            .toArray(ExtremeColumn[]::new);
     ExactTailRows exact = new ExactTailRows(compiled, output, tail, states, rows, ofWindow);
     double unseenEvents = (double) skippedEvents.events() + worstCases[0];
     GroupNames names = tail.names();
@@ -279,17 +289,27 @@ public final class ResultBuilder {
           evicted.isEmpty()
               ? null
               : evicted.get().lackOf(names.buffer(), names.start(group), names.length(group));
-      if (unseenEvents > 0 || lack != null || !exact.append(group)) {
+      if (unseenEvents > 0 || lack != null || sketches != null || !exact.append(group)) {
         Sampled sampled = (source, sure) -> bySource[source].bound(group, sure);
         IntFunction<Bound> ofState =
             i -> states[i].bound(group, compiled.job(), measures.get(i), unseenEvents);
-        addRow(names, group, rowBounds.of(sampled, ofState, lack), lack);
+        addRow(names, group, sampled, rowBounds.of(sampled, ofState, lack), lack);
       }
     }
   }
 
-  private void addRow(GroupNames names, int group, Bound[] bounds, EvictedAmounts.Lack lack) {
-    int flags = rows.codeOf(new ResultRows.Flags(basis(bounds), judge(bounds, false, lack)));
+  private void addRow(
+      GroupNames names, int group, Sampled sampled, Bound[] bounds, EvictedAmounts.Lack lack) {
+    boolean lostValues =
+        sketches != null
+            && sketches.fill(
+                bounds,
+                RowBounds.withLack(sampled, lack),
+                names.buffer(),
+                names.start(group),
+                names.length(group));
+    int flags =
+        rows.codeOf(new ResultRows.Flags(basis(bounds), judge(bounds, false, lack, lostValues)));
     int row = rows.append(names.buffer(), names.start(group), names.length(group), flags);
     for (int measure = 0; measure < bounds.length; measure++) {
       rows.setBound(row, measure, bounds[measure]);
@@ -306,12 +326,14 @@ public final class ResultBuilder {
   }
 
   /** A row's reasons, which it also notes for the window. */
-  private Set<Reason> judge(Bound[] bounds, boolean plannedTooSmall, EvictedAmounts.Lack lack) {
+  private Set<Reason> judge(
+      Bound[] bounds, boolean plannedTooSmall, EvictedAmounts.Lack lack, boolean lostValues) {
     boolean onTarget = !plannedTooSmall;
-    boolean isCrowded = lack != null && lack.perhaps()[0] > 0;
+    boolean isCrowded = lostValues || (lack != null && lack.perhaps()[0] > 0);
     for (int i = 0; i < bounds.length; i++) {
       onTarget = onTarget && bounds[i].meetsTarget(query.measures().get(i), query.target());
-      isCrowded |= lack != null && !query.measures().get(i).isOfSums() && !bounds[i].isExact();
+      isCrowded |=
+          lack != null && !query.measures().get(i).isOfSums() && !SketchBounds.isSettled(bounds[i]);
     }
     anyRowOffTarget |= !onTarget;
     anyRowCrowded |= isCrowded;
@@ -330,10 +352,19 @@ public final class ResultBuilder {
       return Result.Basis.EXTRAPOLATED;
     }
     for (Bound bound : bounds) {
-      if (!bound.isExact()) {
+      if (!SketchBounds.isSettled(bound)) {
         return Result.Basis.SAMPLED;
       }
     }
-    return Result.Basis.EXACT;
+    if (sketches == null) {
+      return Result.Basis.EXACT;
+    }
+    // Sketches alone may not show that other groups lack their rows, and that a recount is due.
+    boolean listsAll =
+        unlistedWorstCases[0] == 0
+            && !(output.breakdown() && sums.breakdown(output).unassigned(0) > 0);
+    return listsAll || query.measures().stream().anyMatch(Measure::isAdditive)
+        ? Result.Basis.SKETCHED
+        : Result.Basis.SAMPLED;
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.SketchBytes;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
   private final double[][] highs;
   private final double[][] standardErrors;
   private final double[][] replicates;
+  private final SketchBytes[][] sketches;
 
   /** The first rows, as far as they were given as objects. */
   private final List<Result.Row> given = new ArrayList<>();
@@ -42,6 +44,7 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     highs = estimates.clone();
     standardErrors = new double[measures][];
     replicates = new double[measures][];
+    sketches = new SketchBytes[measures][];
     names.reserve(mostRows, 0);
   }
 
@@ -102,6 +105,12 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     estimates[measure][row] = bound.estimate();
     lows[measure][row] = bound.low();
     highs[measure][row] = bound.high();
+    if (bound.sketch() != null) {
+      if (!hasSketches(measure)) {
+        sketches[measure] = new SketchBytes[flagCodes.length];
+      }
+      sketches[measure][row] = bound.sketch();
+    }
     if (!Double.isNaN(bound.standardError())) {
       if (!hasStandardErrors(measure)) {
         standardErrors[measure] = new double[flagCodes.length];
@@ -136,7 +145,11 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     return standardErrors[measure] != null;
   }
 
-  // These five are as in a Bound.
+  public boolean hasSketches(int measure) {
+    return sketches[measure] != null;
+  }
+
+  // These six are as in a Bound.
 
   public double estimate(int row, int measure) {
     return estimates[measure][row];
@@ -158,13 +171,18 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     return hasStandardErrors(measure) ? replicates[measure][row] : Double.NaN;
   }
 
+  public SketchBytes sketch(int row, int measure) {
+    return hasSketches(measure) ? sketches[measure][row] : null;
+  }
+
   public Bound bound(int row, int measure) {
     return new Bound(
         estimate(row, measure),
         low(row, measure),
         high(row, measure),
         standardError(row, measure),
-        replicates(row, measure));
+        replicates(row, measure),
+        sketch(row, measure));
   }
 
   /** Every row's flags are among these. */

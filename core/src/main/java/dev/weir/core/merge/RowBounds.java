@@ -39,6 +39,7 @@ final class RowBounds {
       int values,
       int bottom,
       RationalFactor scale,
+      boolean isSketch,
       GroupMinMaxBounds extremes) {}
 
   private final CompiledJob compiled;
@@ -89,17 +90,21 @@ final class RowBounds {
         compiled.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
         measure.factor(),
+        measure.numerator().isSketch(),
         switch (measure.numerator().kind()) {
-          case SUM -> null;
+          case SUM, PERCENTILE, DISTINCT -> null;
           case MIN, MAX -> new GroupMinMaxBounds(compiled, output, measure, sums);
         });
   }
 
-  /** A row's bounds, given those of its sources and of its measures that are not made of sums. */
+  /** A row's bounds, given those of its sources and extremes. Those of sketches are left null. */
   Bound[] of(Sampled held, IntFunction<Bound> ofExtreme, EvictedAmounts.Lack lack) {
     Sampled sampled = withLack(held, lack);
     Bound[] bounds = new Bound[formulas.length];
     for (int i = 0; i < bounds.length; i++) {
+      if (formulas[i].isSketch()) {
+        continue;
+      }
       if (formulas[i].extremes() == null) {
         bounds[i] = bound(formulas[i], sampled);
       } else if (lack == null || !lack.hasAny(formulas[i].top())) {

@@ -2,9 +2,8 @@ package dev.weir.core.merge;
 
 import static dev.weir.core.merge.WindowStrata.FIRST;
 
-import dev.weir.core.aggregate.AggregateFunction;
+import dev.weir.core.aggregate.ExtremeColumn;
 import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
 import java.util.ArrayList;
@@ -103,11 +102,11 @@ final class TailGroups {
     return totals;
   }
 
-  /** By group, the state of a measure that is not made of sums. */
-  StateColumn states(Measure measure) {
+  /** By group, the state of a MIN or a MAX. */
+  ExtremeColumn states(Measure measure) {
     int index =
         compiled.extremes().indexOf(compiled.extremeOf(output.query(), measure.numerator()));
-    StateColumn states = AggregateFunction.of(measure.numerator()).newState();
+    ExtremeColumn states = new ExtremeColumn(measure.numerator().kind());
     states.reserve(size());
     for (int stratum = FIRST; stratum < strata.size(); stratum++) {
       states.merge(of.groupOf(stratum), strata.plain.extreme(index), stratum);

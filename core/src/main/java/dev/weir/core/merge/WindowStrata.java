@@ -44,6 +44,7 @@ final class WindowStrata {
   final PlainSums plain;
   final TailBlocks blocks;
   final WindowRoom room;
+  final WindowSketches sketches;
 
   private final CompiledJob compiled;
   private final StratumToGroupCache groupCache;
@@ -64,6 +65,7 @@ final class WindowStrata {
   private double leastKeep = 1;
   private boolean wasCrowded;
   private long rowsHeld;
+  private long roomOfSketches;
   private Capacity rowCapacity;
 
   /** It takes over the memory of a {@code spare}, which is of no more use afterwards. */
@@ -77,6 +79,7 @@ final class WindowStrata {
     this.groupCache = groupCache;
     this.share = share;
     this.room = new WindowRoom(compiled, room);
+    sketches = new WindowSketches(compiled.job(), room, share);
     names = spare.map(old -> old.names).orElseGet(GroupDictionary::new);
     plain = spare.map(old -> old.plain).orElseGet(() -> new PlainSums(compiled));
     places = spare.map(old -> old.places).orElse(new int[0]);
@@ -126,6 +129,11 @@ final class WindowStrata {
     }
     if (cells < partial.strata()) {
       addColumns(Objects.checkIndex(partial.strata() - cells, in.remaining()), in, partial, place);
+    }
+    sketches.add(in);
+    roomOfSketches = sketches.roomUnits();
+    if (roomOfSketches > 0) {
+      fitInRoom();
     }
     if (in.remaining() > 0) {
       throw new IllegalArgumentException("More follows its last stratum");
@@ -316,7 +324,8 @@ final class WindowStrata {
   }
 
   private long roomUsed() {
-    return room.usedWith(tailStrata(), names().start(size()) - names().start(FIRST));
+    return roomOfSketches
+        + room.usedWith(tailStrata(), names().start(size()) - names().start(FIRST));
   }
 
   /** A room that holds about half of it. The head of a small room takes half the units. */

@@ -1,6 +1,7 @@
 package dev.weir.core.read;
 
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.DecodeGate;
@@ -11,6 +12,7 @@ import dev.weir.core.sample.SamplingStage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Lends scanners to a reader's open windows, and counts what they all read. */
 final class ScannerPool implements SampleAllocation {
@@ -75,11 +77,17 @@ final class ScannerPool implements SampleAllocation {
   }
 
   boolean gainsByShedding() {
-    return setup.decoder().gainsByShedding();
+    return setup.decoder().gainsByShedding()
+        && !IntStream.range(0, setup.compiled().job().sources().count())
+            .allMatch(this::feedsASketch);
   }
 
   boolean gainsByShedding(int source) {
-    return setup.decoder().gainsByShedding(source);
+    return setup.decoder().gainsByShedding(source) && !feedsASketch(source);
+  }
+
+  private boolean feedsASketch(int source) {
+    return Sources.has(setup.compiled().sketchedSources(), source);
   }
 
   /** Lends a scanner, in which the caller must {@link #begin} a partial. */

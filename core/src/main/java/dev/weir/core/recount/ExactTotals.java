@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.aggregate.AggregateFunction;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
@@ -189,7 +190,9 @@ public final class ExactTotals {
         int field = aggregate.field();
         states.get(i).reserve(keys.size());
         if (aggregate.filter().test(event) && (field == Aggregate.COUNT || event.has(field))) {
-          states.get(i).add(key, field == Aggregate.COUNT ? 1 : event.number(field));
+          states
+              .get(i)
+              .add(key, field == Aggregate.COUNT ? 1 : SketchBounds.item(aggregate, event));
         }
       }
     }

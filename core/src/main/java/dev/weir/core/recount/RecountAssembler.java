@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.QueryGroupShare;
@@ -152,7 +153,15 @@ public final class RecountAssembler {
 
   private static long bytesOf(Result.Row row) {
     long characters = row.group().stream().filter(Objects::nonNull).mapToLong(String::length).sum();
-    return WindowRoom.bytesOfRow(row.measures().size()) + BYTES_PER_NAME_CHARACTER * characters;
+    long ofSketches =
+        row.measures().stream()
+            .map(Bound::sketch)
+            .filter(Objects::nonNull)
+            .mapToLong(sketch -> sketch.bytes().length)
+            .sum();
+    return ofSketches
+        + WindowRoom.bytesOfRow(row.measures().size())
+        + BYTES_PER_NAME_CHARACTER * characters;
   }
 
   private WindowSums sums(Optional<QueryGroupShare> share) {

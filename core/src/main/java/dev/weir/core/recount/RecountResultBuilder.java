@@ -47,11 +47,16 @@ public final class RecountResultBuilder {
         compiled, windowMs, shard, sums, PriorWindowEvidence.none(compiled));
   }
 
-  /** False if something did not fit: a group, a name or a sum. */
+  /** False if something did not fit: a group, a name or a sum. A sketch may be off target. */
   public static boolean isExact(Result.Answer answer) {
     List<Result.Row> rows = answer.rows();
-    return answer.reasons().stream().allMatch(reason -> reason == Result.Reason.INVALID_INPUT)
-        && IntStream.range(0, rows.size()).allMatch(row -> basisOf(rows, row) == Result.Basis.EXACT)
+    boolean isSketched = !rows.isEmpty() && basisOf(rows, 0) == Result.Basis.SKETCHED;
+    return answer.reasons().stream()
+            .allMatch(
+                reason ->
+                    reason == Result.Reason.INVALID_INPUT
+                        || (isSketched && reason == Result.Reason.ACCURACY))
+        && IntStream.range(0, rows.size()).allMatch(row -> basisOf(rows, row).isSettled())
         && answer.unlisted().values().stream().allMatch(most -> most.together() == 0);
   }
 

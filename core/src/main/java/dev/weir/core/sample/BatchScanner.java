@@ -7,6 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ public final class BatchScanner {
 
   private final Job job;
   private final int terms;
+  private final long sketchedSources;
   private final Decoder decoder;
   private final Rejects rejects;
   private final StratumTable strata;
@@ -80,6 +82,7 @@ public final class BatchScanner {
     CompiledJob compiled = setup.compiled();
     job = compiled.job();
     terms = compiled.terms().size();
+    sketchedSources = compiled.sketchedSources();
     rejects = setup.rejects();
     decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(compiled.channels());
@@ -87,7 +90,7 @@ public final class BatchScanner {
     rows = new BreakdownRowSampler(compiled);
     sampler = new EventSampler(setup, gates, strata, rows);
     blockSums = new SkippedBlockSums(terms);
-    writer = new ShareWriter(compiled, setup.shards(), strata, blockSums);
+    writer = new ShareWriter(compiled, setup.shards(), strata, blockSums, sampler.sketches);
   }
 
   /**
@@ -156,6 +159,7 @@ public final class BatchScanner {
     unknownSchemas.clear();
     schemas.clear();
     rows.reset();
+    Arrays.stream(sampler.sketches).forEach(SketchRecorder::clear);
     eventsRead = sampler.decoded = sampler.decodedPlainly = 0;
     sampler.invalid.clear();
     block = 0;
@@ -196,7 +200,7 @@ public final class BatchScanner {
   private EventBatch scan(
       int partition,
       EventBatch batch,
-      boolean decodesAll,
+      boolean affordsAll,
       EventsAwaitingWeights range,
       boolean mayStop) {
     if (batch.events() == 0) {
@@ -206,6 +210,7 @@ public final class BatchScanner {
     if (source == Sources.NONE) {
       return batch;
     }
+    boolean decodesAll = affordsAll || Sources.has(sketchedSources, source);
     decoder.beginSource(source);
     rejects.inspect(partition, batch);
     EventBatch.Events events = batch.open();
@@ -250,7 +255,9 @@ public final class BatchScanner {
         blockSums.reserve(strata.names.size());
         events.addTo(blockSums, range.odds());
       }
-      rows.offerAll(events.rows, ((long) partition << 48) ^ from, range.keep());
+      long draw = ((long) partition << 48) ^ from;
+      rows.offerAll(events.rows, draw, range.keep());
+      events.items.drain(range.odds(), draw);
       events.clear();
       spareRanges.add(events);
     }
@@ -299,9 +306,13 @@ public final class BatchScanner {
     return room - strata.roomLeft();
   }
 
-  /** About how many bytes of rows and of blocks the partial holds. */
+  /** About how many bytes of rows, blocks and sketches the partial holds. */
   public long detailBytes() {
-    return rows.bytes() + blockSums.bytes();
+    long bytes = rows.bytes() + blockSums.bytes();
+    for (SketchRecorder sketches : sampler.sketches) {
+      bytes += sketches.bytes();
+    }
+    return bytes;
   }
 
   /** Ends the partial, whose ranges must all have ended. Call {@code begin} before reading more. */

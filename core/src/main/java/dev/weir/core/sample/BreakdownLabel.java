@@ -44,6 +44,12 @@ final class BreakdownLabel implements Comparable<BreakdownLabel> {
 
   /** A value of more than {@code longestValue} bytes leaves it without any. */
   void spell(int[] fields, Event event, int longestValue) {
+    spellUnhashed(fields, event, longestValue);
+    endAt(length);
+  }
+
+  /** The same for a caller that takes only its {@link #buffer}, and never puts it in a map. */
+  void spellUnhashed(int[] fields, Event event, int longestValue) {
     int at = 0;
     for (int field : fields) {
       if (event.isNumber(field)) {
@@ -59,7 +65,7 @@ final class BreakdownLabel implements Comparable<BreakdownLabel> {
         break;
       }
     }
-    endAt(at);
+    length = at;
   }
 
   private int append(byte[] text, int start, int count, int at) {
@@ -94,6 +100,11 @@ final class BreakdownLabel implements Comparable<BreakdownLabel> {
       }
     }
     return values;
+  }
+
+  /** It is spelled as the name of a group is. */
+  byte[] buffer() {
+    return bytes;
   }
 
   int length() {

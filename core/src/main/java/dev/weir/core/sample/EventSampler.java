@@ -57,6 +57,7 @@ final class EventSampler {
   long decoded;
   long decodedPlainly;
   final InvalidEventTally invalid;
+  final SketchRecorder[] sketches;
 
   EventSampler(
       BatchScanner.Setup setup,
@@ -89,6 +90,7 @@ final class EventSampler {
     sizes[0] = 1;
     plainValues = new long[terms.length];
     extremes = new MinMaxRecorder(compiled);
+    sketches = SketchRecorder.allOf(compiled, setup.shards());
   }
 
   /**
@@ -366,6 +368,9 @@ final class EventSampler {
       }
     }
     views.judge(valid, keyed ? key : null);
+    for (int i = 0; i < sketches.length && number != StratumTable.UNKNOWN; i++) {
+      sketches[i].offer(strata.shardOf(number), views, range);
+    }
     if (range != null) {
       range.add(number);
     }

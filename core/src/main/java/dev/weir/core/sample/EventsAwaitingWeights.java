@@ -21,6 +21,7 @@ final class EventsAwaitingWeights {
   private static final int FIRST_ENTRIES = 1024;
 
   final List<PendingRow> rows = new ArrayList<>();
+  final ItemsAwaitingWeights items = new ItemsAwaitingWeights();
 
   private final int width;
   private int[] strata = new int[FIRST_ENTRIES];

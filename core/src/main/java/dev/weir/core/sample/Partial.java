@@ -151,6 +151,8 @@ public final class Partial {
    *
    * <p>If the job has plain sums, only sampled strata have such cells, after the number of shards
    * and of those cells. The others follow in columns: names, {@link PlainSums}, and blocks.
+   *
+   * <p>Last come the {@link dev.weir.core.aggregate.GroupSketches} of each query that has any.
    */
   public WireReader sums() {
     return new WireReader(sums.get());

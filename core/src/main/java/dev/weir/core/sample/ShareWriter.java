@@ -19,12 +19,19 @@ final class ShareWriter {
   private final NameColumns.Writer nameWriter;
   private final StratumTable strata;
   private final SkippedBlockSums blocks;
+  private final SketchRecorder[] sketches;
 
-  ShareWriter(CompiledJob compiled, int shards, StratumTable strata, SkippedBlockSums blocks) {
+  ShareWriter(
+      CompiledJob compiled,
+      int shards,
+      StratumTable strata,
+      SkippedBlockSums blocks,
+      SketchRecorder[] sketches) {
     this.compiled = compiled;
     this.shards = shards;
     this.strata = strata;
     this.blocks = blocks;
+    this.sketches = sketches;
     nameWriter = new NameColumns.Writer(compiled.job().strata().size());
     chooser = new ShardChooser(compiled, shards);
   }
@@ -47,6 +54,9 @@ final class ShareWriter {
       writeCells(cells.get(shard), withBlocks, out);
       if (plain[shard].length > 0) {
         writeColumns(plain[shard], withBlocks, out);
+      }
+      for (SketchRecorder ofQuery : sketches) {
+        ofQuery.write(shard, out);
       }
       int count = cells.get(shard).size() + plain[shard].length;
       shares.add(new Partial.Share(invalid.ofShard(shard), count, out));

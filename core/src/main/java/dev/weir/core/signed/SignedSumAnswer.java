@@ -1,5 +1,6 @@
 package dev.weir.core.signed;
 
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
@@ -70,8 +71,7 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
       bounds.add(bound);
       offTarget |= !bound.meetsTarget(measure, query.target());
     }
-    boolean rounded =
-        row.basis() == Result.Basis.EXACT && !bounds.stream().allMatch(Bound::isExact);
+    boolean rounded = row.basis().isSettled() && !bounds.stream().allMatch(SketchBounds::isSettled);
     return new Result.Row(
         row.group(),
         bounds,

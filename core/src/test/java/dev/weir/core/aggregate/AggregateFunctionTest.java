@@ -15,8 +15,11 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.LongRange;
 
 class AggregateFunctionTest {
@@ -25,7 +28,9 @@ class AggregateFunctionTest {
 
   @Property
   void theExactValueIsTheSameHoweverEventsAreSplitAndSent(
-      @ForAll Aggregate.Kind kind, @ForAll List<Long> sent, @ForAll List<Long> merged) {
+      @ForAll("exactKinds") Aggregate.Kind kind,
+      @ForAll List<Long> sent,
+      @ForAll List<Long> merged) {
     StateColumn all = stateOf(kind, List.of());
     WireWriter out = new WireWriter();
     stateOf(kind, sent).write(new int[] {1, 0}, 2, out);
@@ -39,15 +44,15 @@ class AggregateFunctionTest {
 
   @Property(tries = 200)
   void aTotalOfTwoWindowsIsTheBoundOnAllTheirEvents(
-      @ForAll Aggregate.Kind kind,
+      @ForAll("exactKinds") Aggregate.Kind kind,
       @ForAll List<@LongRange(max = 100) Long> first,
       @ForAll List<@LongRange(max = 100) Long> second,
       @ForAll boolean missesOne) {
     Measure measure = Measure.of("m", new Aggregate(FIELD, Condition.ALWAYS, kind));
-    TotalColumn totals = AggregateFunction.of(measure.numerator()).newTotals(JOB, measure);
+    TotalColumn totals = AggregateFunction.of(measure.numerator()).newTotals(JOB, measure, 0.95);
     totals.reserve(3);
     for (int window = 0; window < 2; window++) {
-      Bound bound = stateOf(kind, window == 0 ? first : second).bound(1, JOB, measure, 0);
+      Bound bound = boundOf(stateOf(kind, window == 0 ? first : second), measure, 0);
       totals.add(window, bound, BoundAccumulator.Kind.WORST_CASE, Double.NaN);
     }
     WireWriter out = new WireWriter();
@@ -59,8 +64,20 @@ class AggregateFunctionTest {
     totals.retain(new int[] {0, 2});
 
     StateColumn all = stateOf(kind, Stream.concat(first.stream(), second.stream()).toList());
-    assertThat(totals.bound(0)).isEqualTo(all.bound(1, JOB, measure, 0));
-    assertThat(totals.bound(1)).isEqualTo(all.bound(1, JOB, measure, missesOne ? 1 : 0));
+    assertThat(totals.bound(0)).isEqualTo(boundOf(all, measure, 0));
+    assertThat(totals.bound(1)).isEqualTo(boundOf(all, measure, missesOne ? 1 : 0));
+  }
+
+  @Provide
+  Arbitrary<Aggregate.Kind> exactKinds() {
+    return Arbitraries.of(Aggregate.Kind.SUM, Aggregate.Kind.MIN, Aggregate.Kind.MAX);
+  }
+
+  private static Bound boundOf(StateColumn column, Measure measure, int unseenEvents) {
+    return column instanceof ExtremeColumn extremes
+        ? extremes.bound(1, JOB, measure, unseenEvents)
+        : Bound.exact(((SumColumn) column).value(1))
+            .plusAtMost(unseenEvents * JOB.mostPerEvent(measure.numerator()));
   }
 
   /** A column of three groups, of which the middle one has some values. */
@@ -78,6 +95,7 @@ class AggregateFunctionTest {
   private static Optional<BigDecimal> truth(Aggregate.Kind kind, Stream<Long> values) {
     Stream<BigDecimal> numbers = values.map(BigDecimal::valueOf);
     return switch (kind) {
+      case PERCENTILE, DISTINCT -> throw new IllegalArgumentException("It is never exact");
       case SUM -> Optional.of(numbers.reduce(BigDecimal.ZERO, BigDecimal::add));
       case MIN -> numbers.reduce(BigDecimal::min);
       case MAX -> numbers.reduce(BigDecimal::max);

@@ -2,6 +2,7 @@ package dev.weir.engine.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.engine.arrow.ArrowColumn.Reals;
 import dev.weir.engine.arrow.ArrowColumn.Struct;
 import dev.weir.engine.arrow.ArrowColumn.Texts;
@@ -9,8 +10,11 @@ import dev.weir.engine.arrow.ArrowColumn.Units;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.FieldNode;
@@ -35,6 +39,7 @@ final class ArrowBody {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Content> contents = new ArrayList<>();
   private final IdentityHashMap<double[], Node> shared = new IdentityHashMap<>();
+  private final Map<List<SketchBytes>, Node> sharedSketches = new HashMap<>();
   private Span anyReals;
   private int bytes;
 
@@ -73,6 +78,8 @@ final class ArrowBody {
       nodes.add(shared.computeIfAbsent(reals.values(), this::reals));
     } else if (column instanceof Texts texts) {
       nodes.add(indexes(texts.indexes()));
+    } else if (column instanceof ArrowColumn.Sketches sketches) {
+      nodes.add(sharedSketches.computeIfAbsent(sketches.values(), this::binary));
     } else if (column instanceof Units units) {
       nodes.add(node(units.nulls(), units(units)));
     } else {
@@ -94,6 +101,22 @@ final class ArrowBody {
     }
     anyReals = reserve(Double.BYTES * rows, out -> out.asDoubleBuffer().put(values));
     return node(nulls, anyReals);
+  }
+
+  private Node binary(List<SketchBytes> values) {
+    BitSet nulls = new BitSet();
+    int[] starts = new int[rows + 1];
+    for (int row = 0; row < rows; row++) {
+      nulls.set(row, values.get(row) == null);
+      starts[row + 1] = starts[row] + (nulls.get(row) ? 0 : values.get(row).bytes().length);
+    }
+    Node node =
+        node(nulls, reserve(Integer.BYTES * starts.length, out -> out.asIntBuffer().put(starts)));
+    Span data =
+        reserve(
+            starts[rows],
+            out -> values.stream().filter(Objects::nonNull).forEach(each -> out.put(each.bytes())));
+    return new Node(node.nulls, List.of(node.buffers.get(0), node.buffers.get(1), data));
   }
 
   private Node indexes(short[] indexes) {

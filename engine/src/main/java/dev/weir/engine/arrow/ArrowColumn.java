@@ -1,6 +1,7 @@
 package dev.weir.engine.arrow;
 
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.job.Field;
 import java.util.BitSet;
 import java.util.List;
@@ -30,6 +31,9 @@ public sealed interface ArrowColumn {
   record Texts(String name, GroupNames dictionary, short[] indexes) implements ArrowColumn {
     public static final short NULL = -1;
   }
+
+  /** Binary, with null for null. Columns with equal values share their bytes in the stream. */
+  record Sketches(String name, List<SketchBytes> values) implements ArrowColumn {}
 
   /** Columns within a column. It is never null. */
   record Struct(String name, List<ArrowColumn> children) implements ArrowColumn {

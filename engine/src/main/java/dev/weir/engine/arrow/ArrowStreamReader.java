@@ -7,6 +7,7 @@ import static dev.weir.core.job.Field.Type.TIMESTAMP;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.engine.arrow.ArrowColumn.Reals;
 import dev.weir.engine.arrow.ArrowColumn.Struct;
 import dev.weir.engine.arrow.ArrowColumn.Texts;
@@ -46,6 +47,7 @@ final class ArrowStreamReader {
   /** By where their buffers are, so that columns which share bytes share an array. */
   private final Map<List<Long>, double[]> reals = new HashMap<>();
 
+  private final Map<List<Long>, List<SketchBytes>> sketches = new HashMap<>();
   private long allowanceBytes;
 
   // The message in hand.
@@ -135,6 +137,7 @@ final class ArrowStreamReader {
       case Type.Struct_ -> struct(name, field.childrenLength(), field::children, depth + 1);
       case Type.FloatingPoint -> new Reals(name, reals(nulls));
       case Type.Utf8 -> texts(name, dictionaries.get(field.dictionary().id()), nulls);
+      case Type.Binary -> new ArrowColumn.Sketches(name, sketches(nulls));
       case Type.Int -> new Units(name, INTEGER, 0, longs(Long.BYTES), nulls);
       case Type.Timestamp -> new Units(name, TIMESTAMP, 0, longs(Long.BYTES), nulls);
       case Type.Bool -> new Units(name, BOOLEAN, 0, bits(), nulls);
@@ -176,6 +179,25 @@ final class ArrowStreamReader {
           bytes.asDoubleBuffer().get(values);
           nulls.stream().forEach(row -> values[row] = Double.NaN);
           return values;
+        });
+  }
+
+  private List<SketchBytes> sketches(BitSet nulls) {
+    ByteBuffer starts = nextBuffer();
+    ByteBuffer data = nextBuffer();
+    return sketches.computeIfAbsent(
+        List.of(batch.buffers(nextBuffer - 2).offset(), batch.buffers(nextBuffer - 1).offset()),
+        place -> {
+          SketchBytes[] values = new SketchBytes[rows];
+          for (int row = 0, start = starts.getInt(); row < rows; row++) {
+            int end = starts.getInt();
+            charge(Integer.BYTES + end - Objects.checkFromToIndex(start, end, data.limit()));
+            byte[] bytes = new byte[end - start];
+            data.get(start, bytes);
+            values[row] = nulls.get(row) ? null : new SketchBytes(bytes);
+            start = end;
+          }
+          return Arrays.asList(values);
         });
   }
 

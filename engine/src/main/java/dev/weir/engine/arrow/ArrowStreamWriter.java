@@ -106,6 +106,8 @@ final class ArrowStreamWriter {
       };
     } else if (column instanceof Texts) {
       return Type.Utf8;
+    } else if (column instanceof ArrowColumn.Sketches) {
+      return Type.Binary;
     }
     return column instanceof Struct ? Type.Struct_ : Type.FloatingPoint;
   }

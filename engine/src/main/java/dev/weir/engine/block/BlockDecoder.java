@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.job.Field;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
@@ -71,7 +72,7 @@ final class BlockDecoder {
     Texts bases = columns.find("as_cut", Struct.class).orElse(columns).get("basis", Texts.class);
     return IntStream.range(0, table.rows())
         .filter(row -> row == 0 || changesAt(bases, row))
-        .anyMatch(row -> Result.Basis.valueOf(constant(bases, row)) != Result.Basis.EXACT);
+        .anyMatch(row -> !Result.Basis.valueOf(constant(bases, row)).isSettled());
   }
 
   private static Field fieldOf(ArrowColumn column) {
@@ -156,9 +157,14 @@ final class BlockDecoder {
     Reals highs = bounds.get("high", Reals.class);
     Reals errors = bounds.get("std_error", Reals.class);
     Reals replicates = bounds.get("replicates", Reals.class);
+    List<SketchBytes> sketches =
+        bounds
+            .find("sketch", ArrowColumn.Sketches.class)
+            .map(ArrowColumn.Sketches::values)
+            .orElse(null);
     boolean isExact = lows.values() == estimates.values() && highs.values() == estimates.values();
     for (int row = 0; row < rows; row++) {
-      if (isExact && errors.values() == null) {
+      if (isExact && errors.values() == null && sketches == null) {
         columns.setExact(row, measure, estimates.get(row));
       } else {
         columns.setBound(
@@ -169,7 +175,8 @@ final class BlockDecoder {
                 lows.get(row),
                 highs.get(row),
                 errors.get(row),
-                replicates.get(row)));
+                replicates.get(row),
+                sketches == null ? null : sketches.get(row)));
       }
     }
   }

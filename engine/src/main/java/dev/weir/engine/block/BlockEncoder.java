@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Lays rows out as an Arrow table, whose columns are nested and named as a JSON row's members. */
@@ -109,7 +110,17 @@ final class BlockEncoder {
     ResultRows columns = all.columns();
     List<ArrowColumn> measures = new ArrayList<>();
     for (String name : block.heading().measures()) {
-      measures.add(new Struct(name, bounds(columns, measures.size())));
+      int measure = measures.size();
+      List<ArrowColumn> parts = new ArrayList<>(bounds(columns, measure));
+      if (columns.hasSketches(measure)) {
+        parts.add(
+            new ArrowColumn.Sketches(
+                "sketch",
+                IntStream.range(from, from + rows)
+                    .mapToObj(row -> columns.sketch(row, measure))
+                    .toList()));
+      }
+      measures.add(new Struct(name, parts));
     }
     long[] uncertain = new long[rows];
     all.uncertain().get(from, from + rows).stream().forEach(row -> uncertain[row] = 1);

@@ -1,6 +1,7 @@
 package dev.weir.engine.block;
 
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -133,11 +134,22 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
       int limit = Math.min(size(), from + MOST_ROWS);
       long bytes = 0;
       do {
-        bytes += bytesPerRow + names.length(to++);
-      } while (to < limit && bytes + bytesPerRow + names.length(to) <= MOST_BYTES);
+        bytes += bytesPerRow + names.length(to) + sketchBytes(to++);
+      } while (to < limit
+          && bytes + bytesPerRow + names.length(to) + sketchBytes(to) <= MOST_BYTES);
       streams.add(encoder.encode(from, to).toBytes());
     }
     return streams;
+  }
+
+  private int sketchBytes(int row) {
+    ResultRows columns = betweenCuts().columns;
+    int bytes = 0;
+    for (int measure = 0; measure < columns.measures(); measure++) {
+      SketchBytes sketch = columns.sketch(row, measure);
+      bytes += sketch == null ? 0 : Integer.BYTES + sketch.bytes().length;
+    }
+    return bytes;
   }
 
   /** Empty for junk. The buffer is left as it was, and is not needed afterwards. */

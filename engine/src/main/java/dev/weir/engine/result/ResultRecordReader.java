@@ -130,7 +130,11 @@ public final class ResultRecordReader {
     boolean[] isEstimated = {false};
     try {
       if (record != null) {
-        read(record, 0, record.length, query -> isEstimated[0] = basis != Basis.EXACT);
+        read(
+            record,
+            0,
+            record.length,
+            query -> isEstimated[0] = basis == null || !basis.isSettled());
       }
       return isEstimated[0];
     } catch (IOException junk) {
@@ -195,6 +199,7 @@ public final class ResultRecordReader {
   private static Basis basisNamed(String name) {
     return switch (String.valueOf(name)) {
       case "exact" -> Basis.EXACT;
+      case "sketched" -> Basis.SKETCHED;
       case "sampled" -> Basis.SAMPLED;
       case "extrapolated" -> Basis.EXTRAPOLATED;
       default -> null;

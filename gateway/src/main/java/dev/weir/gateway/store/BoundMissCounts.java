@@ -21,7 +21,7 @@ import java.util.List;
  */
 final class BoundMissCounts {
 
-  private static final List<Basis> BASES = List.of(Basis.values());
+  private static final List<Basis> BASES = CoverageAudit.BASES;
   private static final List<Slice> SLICES = List.of(Slice.values());
 
   static final BoundMissCounts NONE = new BoundMissCounts(0);
@@ -35,7 +35,7 @@ final class BoundMissCounts {
   }
 
   static int cell(Basis basis) {
-    return BASES.indexOf(basis);
+    return BASES.indexOf(basis == Basis.SKETCHED ? Basis.SAMPLED : basis);
   }
 
   static int cell(int measure, Slice slice) {

@@ -34,6 +34,9 @@ public record CoverageAudit(
     Map<String, Map<Slice, Score>> byMeasure,
     Map<String, Map<Slice, Score>> recent) {
 
+  /** Those that are scored apart, in the order in which rollups store them. */
+  public static final List<Basis> BASES = List.of(Basis.EXACT, Basis.SAMPLED, Basis.EXTRAPOLATED);
+
   /** Enough to find that a fifth of the bounds miss. */
   public static final int RECENT_WINDOWS = 12;
 
@@ -88,7 +91,7 @@ public record CoverageAudit(
   static CoverageAudit of(List<BoundMissCounts> windows, Query query) {
     double allowed = 1 - query.stated().confidence();
     Map<Basis, Score> byBasis = new EnumMap<>(Basis.class);
-    for (Basis basis : Basis.values()) {
+    for (Basis basis : BASES) {
       byBasis.put(
           basis, score(windows, BoundMissCounts.cell(basis), basis == Basis.EXACT ? 0 : allowed));
     }

@@ -38,7 +38,7 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
           """
           SUM COUNT AVG MIN MAX STDDEV STDDEV_POP STDDEV_SAMP VARIANCE VAR_POP VAR_SAMP MEDIAN
           PERCENTILE PERCENTILE_CONT PERCENTILE_DISC APPROX_COUNT_DISTINCT FIRST_VALUE LAST_VALUE
-          LISTAGG COLLECT ARRAY_AGG"""
+          LISTAGG COLLECT ARRAY_AGG APPROX_PERCENTILE PERCENTILE_APPROX"""
               .split("\\s", -1));
 
   FieldResolver(SqlTableSchema schema, String table) {

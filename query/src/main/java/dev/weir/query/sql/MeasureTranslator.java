@@ -107,7 +107,8 @@ final class MeasureTranslator {
       return Optional.of(aggregate(call, call.getName(), argument, null));
     }
     if (expression instanceof AnalyticExpression call
-        && call.getType() == AnalyticType.FILTER_ONLY
+        && (call.getType() == AnalyticType.FILTER_ONLY
+            || call.getType() == AnalyticType.WITHIN_GROUP)
         && isSimpleAggregate(call.getName())) {
       return Optional.of(
           aggregate(call, call.getName(), call.getExpression(), call.getFilterExpression()));
@@ -136,10 +137,14 @@ final class MeasureTranslator {
 
   private Fraction aggregate(Expression call, String name, Expression argument, Expression clause) {
     String function = name.toUpperCase(Locale.ROOT);
-    if (call.toString().startsWith(name + "(DISTINCT ") || function.contains("DISTINCT")) {
+    if (SketchCall.isFunction(function)) {
+      SketchCall sketch = SketchCall.of(call, name, clause, scope, where);
+      return new Fraction(sketch.unit(), List.of(sketch.aggregate()), List.of());
+    }
+    if (call.toString().startsWith(name + "(DISTINCT ")) {
       throw new SqlException(
           "`" + call + "` cannot be bounded from a sample, as any event left out could be new",
-          "Remove DISTINCT, or GROUP BY that field.");
+          "Remove DISTINCT, GROUP BY that field, or count it with APPROX_COUNT_DISTINCT.");
     }
     if (!List.of("SUM", "COUNT", "AVG", "MIN", "MAX").contains(function)) {
       throw otherAggregate(function);
@@ -222,13 +227,17 @@ final class MeasureTranslator {
     return new Fraction(unit, List.of(extreme), List.of());
   }
 
-  private static RationalFactor unitOf(Field field) {
+  static RationalFactor unitOf(Field field) {
     return RationalFactor.of(BigDecimal.ONE.movePointLeft(field.scale()));
   }
 
   private static SqlException otherAggregate(String function) {
+    if (function.contains("PERCENTILE") || function.equals("MEDIAN")) {
+      return new SqlException(function + " is not in Flink's SQL", SketchCall.PERCENTILE_HINT);
+    }
     return new SqlException(
-        function + " is not supported: it needs the values themselves, and Weir keeps only sums",
+        function
+            + " is not supported: it needs the values themselves, and Weir keeps only sums and sketches",
         "Group by a band of the value, such as x / 100, and count the events in each.");
   }
 

@@ -15,7 +15,6 @@ import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.SamplingRecord;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import dev.weir.query.scan.Sale.Form;
@@ -127,7 +126,7 @@ class ExtremesTest {
         rows(results, query).forEach((group, bounds) -> assertHold(bounds, truths.get(group)));
       }
     }
-    run.scanned().forEach(original -> assertReplays(run, original));
+    run.scanned().forEach(run::assertReplays);
   }
 
   @Test
@@ -222,18 +221,6 @@ class ExtremesTest {
         assertThat(truth).isBetween(bound.low(), bound.high());
       }
     }
-  }
-
-  private static void assertReplays(Pipeline run, Pipeline.Scanned original) {
-    SamplingRecord.Log log =
-        (partition, from, to, each) ->
-            original.blocks().get(partition).stream()
-                .filter(block -> block.baseOffset() < to && block.nextOffset() > from)
-                .forEach(each);
-    SamplingRecord recorded = original.output().samplingRecord();
-
-    assertThat(recorded.replay(run.newScanner(), log).samplingRecord().toBytes())
-        .isEqualTo(recorded.toBytes());
   }
 
   private static CompiledJob compiled(int labels) {

@@ -1,5 +1,7 @@
 package dev.weir.query.scan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
@@ -16,6 +18,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.PpsReservoir;
+import dev.weir.core.sample.SamplingRecord;
 import dev.weir.query.Decoders;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -76,6 +79,18 @@ final class Pipeline {
 
   List<Scanned> scanned() {
     return scanned;
+  }
+
+  void assertReplays(Scanned original) {
+    SamplingRecord.Log log =
+        (partition, from, to, each) ->
+            original.blocks().get(partition).stream()
+                .filter(block -> block.baseOffset() < to && block.nextOffset() > from)
+                .forEach(each);
+    SamplingRecord recorded = original.output().samplingRecord();
+
+    assertThat(recorded.replay(newScanner(), log).samplingRecord().toBytes())
+        .isEqualTo(recorded.toBytes());
   }
 
   /** The next window's result from each shard. */

@@ -177,7 +177,7 @@ class SqlQueryTest {
       quoteCharacter = '~',
       textBlock =
           """
-          PERCENTILE(n, 0.5) m                         | keeps only sums
+          LAST_VALUE(n) m                              | keeps only sums
           COUNT(DISTINCT site) m                       | Remove DISTINCT
           SUM(DISTINCT n) FILTER (WHERE n > 1) m       | Remove DISTINCT
           DISTINCT COUNT(*) m                          | SELECT DISTINCT is not

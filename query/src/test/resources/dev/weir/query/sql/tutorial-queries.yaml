@@ -322,7 +322,6 @@ queries:
       SELECT product, ROUND(SUM(price * quantity) / SUM(quantity), 4) AS weighted
       FROM orders GROUP BY TUMBLE(order_time, INTERVAL '15' MINUTE), product
   slowest_percent:
-    refused: needs the values themselves
     sql: >
       SELECT path, PERCENTILE(bytes, 0.99) FROM logs GROUP BY TUMBLE(ts, INTERVAL '1' MINUTE), path
   net_sales_of_the_week:

@@ -231,7 +231,7 @@ final class EstimateAndBoundChecks {
 
   private static boolean neverMisses(Measure measure) {
     return switch (measure.numerator().kind()) {
-      case SUM -> false;
+      case SUM, PERCENTILE, DISTINCT -> false;
       case MIN, MAX -> true;
     };
   }

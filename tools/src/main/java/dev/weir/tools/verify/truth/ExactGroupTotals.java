@@ -107,6 +107,8 @@ public final class ExactGroupTotals {
   private BigInteger numerator(Measure measure, int index) {
     return switch (measure.numerator().kind()) {
       case SUM -> slot(SLOTS * index);
+      case PERCENTILE, DISTINCT ->
+          throw new IllegalArgumentException("The verifier cannot check " + measure.name());
       case MIN, MAX -> BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]));
     };
   }

@@ -1,0 +1,133 @@
+package dev.weir.core.aggregate;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.sketch.DistinctSketch;
+import dev.weir.core.sketch.PercentileSketch;
+import dev.weir.core.sketch.Sketch;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Each group's sketch of its {@linkplain SketchBounds#item items}. An empty one takes no memory.
+ */
+public final class SketchColumn implements StateColumn {
+
+  static final int REFERENCE_BYTES = 4;
+
+  private final Aggregate aggregate;
+  private Sketch[] sketches = {};
+  private long sketchBytes;
+
+  public SketchColumn(Aggregate aggregate) {
+    this.aggregate = aggregate;
+  }
+
+  @Override
+  public void reserve(int groups) {
+    if (groups > sketches.length) {
+      sketches = FlatArrays.reserve(sketches, groups);
+    }
+  }
+
+  /** A group's sketch, which is left out of {@link #sketchBytes} until it has been changed. */
+  private Sketch take(int group) {
+    if (sketches[group] == null) {
+      sketches[group] = SketchBounds.newSketch(aggregate.kind());
+    } else {
+      sketchBytes -= sketches[group].heapBytes();
+    }
+    return sketches[group];
+  }
+
+  @Override
+  public void add(int group, long item) {
+    take(group).add(item);
+    sketchBytes += sketches[group].heapBytes();
+  }
+
+  /** As {@link Sketch#add(long, double, long)}. */
+  public void add(int group, long item, double odds, long draw) {
+    take(group).add(item, odds, draw);
+    sketchBytes += sketches[group].heapBytes();
+  }
+
+  @Override
+  public void add(int[] groups, long[] items, int count) {
+    for (int i = 0; i < count; i++) {
+      add(groups[i], items[i]);
+    }
+  }
+
+  @Override
+  public void merge(int group, StateColumn other, int itsGroup) {
+    Sketch theirs = ((SketchColumn) other).sketches[itsGroup];
+    if (theirs != null) {
+      take(group).merge(theirs);
+      sketchBytes += sketches[group].heapBytes();
+    }
+  }
+
+  /** It passes over the state of a group that is {@link GroupDictionary#ABSENT}. */
+  @Override
+  public void merge(int[] groups, int count, WireReader in) {
+    for (int i = 0; i < count; i++) {
+      Sketch read = in.flag() ? Sketch.read(in) : null;
+      if (read != null && groups[i] != GroupDictionary.ABSENT) {
+        take(groups[i]).merge(read);
+        sketchBytes += sketches[groups[i]].heapBytes();
+      }
+    }
+  }
+
+  @Override
+  public void write(int[] groups, int count, WireWriter out) {
+    for (int i = 0; i < count; i++) {
+      Sketch sketch = sketches[groups[i]];
+      out.flag(sketch != null);
+      if (sketch != null) {
+        sketch.write(out);
+      }
+    }
+  }
+
+  /** A group's sketch, which the caller must not change. */
+  public Sketch get(int group) {
+    return sketches[group] == null ? SketchBounds.newSketch(aggregate.kind()) : sketches[group];
+  }
+
+  /** All that a sketch knows is its estimate. */
+  @Override
+  public Optional<BigDecimal> exact(int group) {
+    double anyConfidence = 0.95;
+    Sketch sketch = get(group);
+    Bound bound =
+        sketch instanceof PercentileSketch values
+            ? values.bound(aggregate.fraction(), anyConfidence, Long.MIN_VALUE, Long.MAX_VALUE)
+            : ((DistinctSketch) sketch).bound(anyConfidence);
+    return Optional.of(bound.estimate()).filter(Double::isFinite).map(BigDecimal::valueOf);
+  }
+
+  @Override
+  public void retain(int[] kept) {
+    FlatArrays.retain(sketches, kept);
+    sketchBytes = IntStream.range(0, kept.length).mapToLong(this::bytesOf).sum();
+  }
+
+  public long bytesOf(int group) {
+    return sketches[group] == null ? 0 : sketches[group].heapBytes();
+  }
+
+  /** What the sketches themselves take. */
+  public long sketchBytes() {
+    return sketchBytes;
+  }
+
+  @Override
+  public long bytes() {
+    return (long) REFERENCE_BYTES * sketches.length + sketchBytes;
+  }
+}
