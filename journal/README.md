@@ -111,6 +111,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Lookups, MIN and MAX](lookups-and-extremes.md)
 - [A lookup table that follows a compacted topic](followed-tables.md)
 - [Several sources and followed tables, attacked](inputs-attacked.md)
+- [The tolerance holds for each source](tolerance-by-source.md)
 - [A job with regular expressions was eight times dearer than Flink](regular-expressions.md)
 - [Ad hoc queries over the past](ad-hoc-queries.md)
 - [Getting results into a database](export.md)

@@ -33,12 +33,12 @@ A bill's tolerance was a share of all the query's events. With conversions at 0.
 
 | For `bill`, whose results do not say whose the unused events were | Why not |
 |---|---|
-| Counts by source in each `window` record | Composed windows, rollups and the gateway's disk would all have to carry them. It is the way to mend totals too (SOURCES-1) |
+| Counts by source in each `window` record | Composed windows, rollups and the gateway's disk would all have to carry them. It was [done later](tolerance-by-source.md), to mend totals too |
 | Take all of them to be the lightest source's, and refuse | Junk in 0.002% of impressions would refuse a bill beside 1% of clicks |
 | Read the input whenever there is one such event | A month's bill would read a month of input, which has expired |
 | **Take all to be the lightest source's, and read the input only if that would refuse** | Chosen. `--accept` skips the reading |
 
-The doubt of an uncertain cut is still a share of all sources. Those events are in the next bill, and are not lost.
+The doubt of an uncertain cut was left a share of all sources. Those events are in the next bill, and are not lost.
 
 Under overload, a query of clicks alone had exact rows that were flagged `accuracy`: `UncheckedRows` saw that the window had skipped far more than the clicks' partitions had.
 

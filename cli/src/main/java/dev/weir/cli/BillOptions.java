@@ -85,8 +85,8 @@ final class BillOptions {
     double tolerance = history.job(history.latest()).tolerance();
     if (new BillShortfalls(totals).needsSources(tolerance, accepted)) {
       System.err.println(
-          "weir: Reading the input, since results do not say which sources their invalid or late"
-              + " events were of. With --accept, results are enough.");
+          "weir: Reading the input, since results may overstate what one of the sources"
+              + " has lost. With --accept, results are enough.");
       totals = bill.recount(settings);
     }
     judge(settings, history, totals, tolerance);

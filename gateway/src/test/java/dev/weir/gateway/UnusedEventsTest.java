@@ -5,17 +5,18 @@ import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late and invalid events show in every total that may lack them. Each window has 5,000 events. */
 class UnusedEventsTest {
@@ -99,9 +100,6 @@ class UnusedEventsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: SOURCES-1, a heavy source hides a light one's losses from totals",
-      withExceptions = AssertionError.class)
   void aLightSourceThatLostEveryEventDegradesATotal() throws Exception {
     String sources = Files.readString(Path.of("..", "examples", "pacing-sources.yaml"));
     log.change(store, 1, any -> sources);
@@ -110,9 +108,38 @@ class UnusedEventsTest {
 
     JsonNode total = total(1, 2);
 
-    // Anything else that goes wrong must not pass for the known issue.
-    Objects.requireNonNull(total.at("/rows/0/measures/clicks/high").numberValue());
+    assertThat(total.at("/rows/0/measures/clicks/high").asInt()).isEqualTo(4);
     assertThat(total.get("past_tolerance").asBoolean()).isTrue();
+  }
+
+  @Test
+  void eachSourceIsHeldToTheToleranceOfItsOwnEventsAndWidensItsOwnSums() throws Exception {
+    String sources = Files.readString(Path.of("..", "examples", "pacing-sources.yaml"));
+    log.change(store, 1, any -> sources);
+    served.add(ofSources(1, 4, 4, 0), ofSources(2, 0, 4, 4), ofSources(3, 0, 3996, 0));
+
+    assertThat(total(1, 2).at("/rows/0/degraded").asBoolean(true)).isFalse();
+    assertThat(total(2, 4).at("/rows/0/degraded").asBoolean(true)).isFalse();
+    JsonNode row = total(2, 3).at("/rows/0");
+    assertThat(row.get("reasons").toString()).contains("invalid_input");
+    assertThat(row.at("/pace/clicks").asInt()).isEqualTo(4);
+    assertThat(row.at("/pace/spend").asInt()).isEqualTo(100);
+    assertThat(served.get(Served.PACING + "totals?format=csv&" + range(2, 3)).text())
+        .contains("invalid_input");
+  }
+
+  private ShardResult ofSources(int nth, int invalidWins, int clicks, int invalidClicks) {
+    Log.Draft window =
+        log.window(nth, 0).row("c1", "east", Log.exact(100), 5000 - clicks, clicks - invalidClicks);
+    return withInvalid(window, invalidWins + invalidClicks)
+        .with(
+            "by_source",
+            Map.of(
+                "impressions",
+                new SubsetCounts(5000 - clicks, invalidWins, 0, 0),
+                "clicks",
+                new SubsetCounts(clicks, invalidClicks, 0, 0)))
+        .commit();
   }
 
   @Test

@@ -141,12 +141,15 @@ public record BillFromResults(
   private void noteShortfalls(
       ExactSums exact, ExactTotals stored, long selected, ToLongFunction<Aggregate> fewestEvents) {
     UnusedEvents unused = OldData.readFor(exact::unused);
-
-    // An invalid event has no time, and so may be wild too.
-    long late = unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid());
+    long late = unused.lateError() + unused.ofAllSources().lateOrWild();
     long used = Math.max(0, unused.all() - unused.invalid() - late);
     stored.countEvents(
-        unused.all(), Math.min(used, selected), unused.invalid(), late, fewestEvents);
+        unused.all(),
+        Math.min(used, selected),
+        unused.invalid(),
+        late,
+        fewestEvents,
+        unused::mostOf);
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));

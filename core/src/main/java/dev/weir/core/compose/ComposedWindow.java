@@ -5,6 +5,7 @@ import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
 import java.util.BitSet;
@@ -24,6 +25,7 @@ import java.util.Set;
  * @param eventsWild the events since that close whose own time is absent, or too far in the future
  * @param eventsLateError how far either of those may be from the truth; 0 if they are counts
  * @param lateTimes holds the late events' own times
+ * @param bySource these counts for each subset of the sources on which a column rests
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(
@@ -36,6 +38,7 @@ public record ComposedWindow(
     long eventsWild,
     long eventsLateError,
     Optional<LateAge.Times> lateTimes,
+    Map<String, SubsetCounts> bySource,
     Optional<UnrecountableReason> obstacle) {
 
   public Result.Answer answer() {
@@ -100,6 +103,7 @@ public record ComposedWindow(
         eventsWild,
         eventsLateError,
         lateTimes,
+        bySource,
         obstacle);
   }
 

@@ -9,6 +9,7 @@ import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.signed.SignedSumAnswer;
 import java.util.AbstractList;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 
 /** Turns the groups' totals for a window into one query's rows, bounds and flags. */
@@ -92,7 +94,19 @@ final class ComposedWindowBuilder {
         Math.round(sinceLast.wild),
         sinceLast.lateError(),
         LateAge.timesOf(sinceLast.lateAges, endMs - composition.windows().slideMs(), endMs),
+        bySource(during, sinceLast),
         drawnOn.obstacle);
+  }
+
+  private static Map<String, SubsetCounts> bySource(
+      PaneInputCounts during, PaneInputCounts sinceLast) {
+    Map<String, SubsetCounts> all = new TreeMap<>();
+    during.bySource.forEach(
+        (name, its) -> all.put(name, new SubsetCounts(its.events(), its.invalid(), 0, 0)));
+    sinceLast.bySource.forEach(
+        (name, its) ->
+            all.merge(name, new SubsetCounts(0, 0, its.late(), its.wild()), SubsetCounts::plus));
+    return all;
   }
 
   private Result result(

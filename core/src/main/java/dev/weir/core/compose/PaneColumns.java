@@ -51,6 +51,8 @@ final class PaneColumns {
 
   final List<Ratio> ratios = new ArrayList<>();
 
+  final RowSources sources;
+
   /** Those that may work on its tables' rows at once. */
   final Lanes lanes;
 
@@ -64,6 +66,7 @@ final class PaneColumns {
     job = compiled.job();
     query = output.query();
     composition = query.composition().orElseThrow();
+    sources = new RowSources(job, query);
     breakdown = output.breakdown();
     spansShards = compiled.spansShards(query);
     keepsLargest = !job.rules().isBeforeFormat4();

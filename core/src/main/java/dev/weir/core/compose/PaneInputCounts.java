@@ -3,7 +3,10 @@ package dev.weir.core.compose;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.LateAge;
+import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.wire.WireReader;
@@ -11,8 +14,10 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The counts of events and the input flags of a run of panes, for one query. */
 final class PaneInputCounts {
@@ -28,6 +33,9 @@ final class PaneInputCounts {
   private static final int NEXT_REASON_SHIFT = Integer.SIZE - 1;
 
   private static final int NO_AGE = LateAge.bitOf(EventTime.LATE);
+
+  /** Written where the number of events is expected. */
+  private static final long SUBSETS_FOLLOW = -1;
 
   long events;
   long decoded;
@@ -47,6 +55,9 @@ final class PaneInputCounts {
 
   /** How far either may be from the truth, but for missing events. At its most, it is unknown. */
   private int lateError;
+
+  /** By the name of each of the query's {@link SourceSubset}s. */
+  final Map<String, SubsetCounts> bySource = new TreeMap<>();
 
   boolean recounted;
 
@@ -75,6 +86,9 @@ final class PaneInputCounts {
       all.unopened = Math.max(all.unopened, result.eventsUnopened());
       all.unread = Math.max(all.unread, result.eventsUnread());
       all.invalid = all.invalid.plus(result.invalid().only(columns.query));
+      result
+          .countsOf(columns.sources.subsets, columns.query)
+          .forEach((name, its) -> all.bySource.merge(name, its, PaneInputCounts::ofBothShards));
       all.recounted |= pane.recounted();
       all.extendBy(result.edges()); // Shards have the same, unless one did not know them.
       all.obstacle = all.obstacle.or(pane::obstacle);
@@ -90,6 +104,20 @@ final class PaneInputCounts {
       answer.ifPresent(found -> all.note(columns, found));
     }
     return all;
+  }
+
+  private static SubsetCounts ofBothShards(SubsetCounts one, SubsetCounts other) {
+    return new SubsetCounts(
+        Math.max(one.events(), other.events()), one.invalid() + other.invalid(), 0, 0);
+  }
+
+  /** Counts a row of late or wild events for the sources that they may be of. */
+  void countBySource(RowSources sources, ResultRows rows, int row, boolean isWild) {
+    for (SourceSubset subset : sources.subsets) {
+      long most = sources.mostOf(subset, measure -> rows.estimate(row, measure));
+      var more = new SubsetCounts(0, 0, isWild ? 0 : most, isWild ? most : 0);
+      bySource.merge(subset.name(), more, SubsetCounts::plus);
+    }
   }
 
   private void note(PaneColumns columns, Result.Answer answer) {
@@ -108,6 +136,7 @@ final class PaneInputCounts {
   void forgetLateAndWild() {
     late = 0;
     wild = 0;
+    bySource.replaceAll((name, its) -> new SubsetCounts(its.events(), its.invalid(), 0, 0));
     lateAges = 0;
     lateError = 0;
   }
@@ -139,6 +168,7 @@ final class PaneInputCounts {
     missing += other.missing;
     late += other.late;
     wild += other.wild;
+    other.bySource.forEach((name, its) -> bySource.merge(name, its, SubsetCounts::plus));
     doubtLateCounts(other.lateError);
     recounted |= other.recounted;
     other.edges.ifPresent(this::extendBy);
@@ -149,6 +179,9 @@ final class PaneInputCounts {
   }
 
   void write(WireWriter out) {
+    if (!bySource.isEmpty()) {
+      SubsetCounts.writeAll(bySource, out.number(SUBSETS_FOLLOW));
+    }
     invalid.write(out.number(events).number(decoded).number(unopened).number(unread));
     out.real(missing).real(late).real(wild);
     edges.orElse(WindowEdges.SOUND).write(out.flag(recounted));
@@ -164,6 +197,10 @@ final class PaneInputCounts {
   static PaneInputCounts read(PaneColumns columns, WireReader in) {
     PaneInputCounts read = new PaneInputCounts(columns);
     read.events = in.number();
+    if (read.events == SUBSETS_FOLLOW) {
+      read.bySource.putAll(SubsetCounts.readAll(in));
+      read.events = in.number();
+    }
     read.decoded = in.number();
     read.unopened = in.number();
     read.unread = in.number();
@@ -171,6 +208,12 @@ final class PaneInputCounts {
     read.missing = in.real();
     read.late = in.real();
     read.wild = in.real();
+    var ofAny =
+        SubsetCounts.ofAnySource(
+            read.invalid.of(columns.query).rounded(), Math.round(read.late), Math.round(read.wild));
+    if (ofAny.unused() > 0) {
+      columns.sources.subsets.forEach(subset -> read.bySource.putIfAbsent(subset.name(), ofAny));
+    }
     read.recounted = in.flag();
     read.edges = Optional.of(WindowEdges.read(in));
     read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);

@@ -247,12 +247,14 @@ final class QueryComposer {
       Bound events = new Bound(rows.estimate(row, 0), rows.low(row, 0), rows.high(row, 0));
       if (slot == EventTime.WILD) {
         counts.wild += events.estimate();
+        counts.countBySource(columns.sources, rows, row, true);
         counts.doubtLateCounts(events.arm());
         continue;
       }
       long sliceMs = EventTime.sliceOf(windows, slot, paneMs);
       if (LateAge.isLate(slot) || isClosed(windows.endAfter(sliceMs), paneMs)) {
         counts.late += events.estimate();
+        counts.countBySource(columns.sources, rows, row, false);
         counts.lateAges |= LateAge.bitOf(slot);
         counts.doubtLateCounts(events.arm());
       }

@@ -3,6 +3,7 @@ package dev.weir.core.edge;
 import dev.weir.core.job.Sources;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -30,6 +31,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
   private static final int BY_TIMESTAMPS = 1;
   private static final int DOUBT_FOLLOWS = 2;
   private static final int SOURCES_FOLLOW = 4;
+  private static final int DOUBT_IS_BY_SOURCE = 8;
 
   public boolean isSound() {
     return start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE);
@@ -63,7 +65,8 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
 
   /** These edges as those of one of several sources. */
   public WindowEdges ofSource(int source) {
-    return new WindowEdges(byTimestamps, start, end, 1L << source);
+    return new WindowEdges(
+        byTimestamps, start.ofSource(source), end.ofSource(source), 1L << source);
   }
 
   /** The edges of one window, in this source and another together. */
@@ -91,7 +94,8 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
    */
   public WindowEdges inEventTime() {
     return isKnown()
-        ? new WindowEdges(byTimestamps, CutDoubt.NONE, new CutDoubt(0, end.after()), sources)
+        ? new WindowEdges(
+            byTimestamps, CutDoubt.NONE, new CutDoubt(0, end.after(), end.bySource()), sources)
         : this;
   }
 
@@ -101,16 +105,30 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
 
   /** Sound edges are written as the one flag that formats before 4 have. */
   public void write(WireWriter out) {
+    boolean isBySource = !start.bySource().isEmpty() || !end.bySource().isEmpty();
     out.number(
         (byTimestamps ? BY_TIMESTAMPS : 0)
             | (isSound() ? 0 : DOUBT_FOLLOWS)
+            | (isBySource ? DOUBT_IS_BY_SOURCE : 0)
             | (sources == Sources.ALL ? 0 : SOURCES_FOLLOW));
     if (!isSound()) {
-      out.number(start.before()).number(start.after()).number(end.before()).number(end.after());
+      for (CutDoubt doubt : List.of(start, end)) {
+        out.number(doubt.before()).number(doubt.after());
+        if (isBySource) {
+          out.list(doubt.bySource(), (offsets, to) -> to.number(offsets));
+        }
+      }
     }
     if (sources != Sources.ALL) {
       out.number(sources);
     }
+  }
+
+  private static CutDoubt readDoubt(WireReader in, int bits) {
+    return new CutDoubt(
+        in.number(),
+        in.number(),
+        (bits & DOUBT_IS_BY_SOURCE) == 0 ? List.of() : in.list(WireReader::number));
   }
 
   public static WindowEdges read(WireReader in) {
@@ -120,8 +138,8 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
         ? new WindowEdges(byTimestamps, CutDoubt.NONE, CutDoubt.NONE)
         : new WindowEdges(
             byTimestamps,
-            new CutDoubt(in.number(), in.number()),
-            new CutDoubt(in.number(), in.number()),
+            readDoubt(in, bits),
+            readDoubt(in, bits),
             (bits & SOURCES_FOLLOW) == 0 ? Sources.ALL : in.number());
   }
 }

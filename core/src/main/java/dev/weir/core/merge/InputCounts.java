@@ -3,9 +3,12 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.Sources;
 import dev.weir.core.sample.EventCounts;
+import dev.weir.core.sample.InvalidEvents;
+import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
@@ -17,6 +20,7 @@ import java.util.stream.LongStream;
  * @param unread those of the missing that are safe in the log
  * @param covered those that partials read or skipped
  * @param unreadable the events that lacked a usable schema
+ * @param invalid unlike the other counts, of one shard. Empty if an earlier build wrote the pane
  */
 public record InputCounts(
     long events,
@@ -25,12 +29,37 @@ public record InputCounts(
     OptionalLong missing,
     long unread,
     long covered,
-    long unreadable) {
+    long unreadable,
+    Optional<InvalidEvents> invalid) {
+  /** Written where the number of events is expected. */
+  private static final long INVALID_FOLLOW = -1;
+
   static final InputCounts NONE =
       new InputCounts(0, 0, SkippedEvents.NONE, OptionalLong.of(0), 0, 0, 0);
 
+  /** Of offsets among which no event was seen to be invalid. */
+  InputCounts(
+      long events,
+      long decoded,
+      SkippedEvents skipped,
+      OptionalLong missing,
+      long unread,
+      long covered,
+      long unreadable) {
+    this(
+        events,
+        decoded,
+        skipped,
+        missing,
+        unread,
+        covered,
+        unreadable,
+        Optional.of(InvalidEvents.NONE));
+  }
+
   /** Of the offsets that one partial counted, but for {@code covered}. */
-  static InputCounts of(EventCounts counts) {
+  static InputCounts of(Partial partial) {
+    EventCounts counts = partial.counts();
     return new InputCounts(
         counts.events(),
         counts.decoded(),
@@ -38,7 +67,8 @@ public record InputCounts(
         OptionalLong.of(0),
         0,
         0,
-        counts.invalid().unreadable());
+        counts.invalid().unreadable(),
+        Optional.of(partial.invalidHere()));
   }
 
   /** The total over a set of sources. */
@@ -60,7 +90,8 @@ public record InputCounts(
             : OptionalLong.empty(),
         unread + other.unread,
         covered + other.covered,
-        unreadable + other.unreadable);
+        unreadable + other.unreadable,
+        invalid.flatMap(own -> other.invalid.map(own::plus)));
   }
 
   public boolean skipsAny() {
@@ -77,18 +108,23 @@ public record InputCounts(
   }
 
   public void write(WireWriter out) {
+    invalid.ifPresent(known -> known.write(out.number(INVALID_FOLLOW)));
     skipped.write(out.number(events).number(decoded));
     out.number(missing.orElse(-1)).number(unread).number(covered).number(unreadable);
   }
 
   public static InputCounts read(WireReader in) {
+    long first = in.number();
+    Optional<InvalidEvents> invalid =
+        first == INVALID_FOLLOW ? Optional.of(InvalidEvents.read(in)) : Optional.empty();
     return new InputCounts(
-        in.number(),
+        invalid.isPresent() ? in.number() : first,
         in.number(),
         SkippedEvents.read(in),
         LongStream.of(in.number()).filter(known -> known >= 0).findAny(),
         in.number(),
         in.number(),
-        in.number());
+        in.number(),
+        invalid);
   }
 }

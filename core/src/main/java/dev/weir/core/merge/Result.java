@@ -5,11 +5,13 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.SourceSubset;
 import dev.weir.core.sample.InvalidEvents;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * One shard's final result for one window. The counts are of all shards together, but for {@code
@@ -130,6 +132,17 @@ public record Result(
 
   public InvalidEvents.Count invalidIn(Query query) {
     return invalid.of(query);
+  }
+
+  /** By name, a query's counts for some subsets. Empty if it knows nothing of any source. */
+  public Map<String, SubsetCounts> countsOf(List<SourceSubset> subsets, Query query) {
+    Map<String, SubsetCounts> counts = new TreeMap<>();
+    for (SourceSubset subset : bySource.isEmpty() ? List.<SourceSubset>of() : subsets) {
+      InputCounts own = InputCounts.total(bySource, subset.sources());
+      long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
+      counts.put(subset.name(), new SubsetCounts(own.events(), invalidOnes, 0, 0));
+    }
+    return counts;
   }
 
   public Result withAnswers(List<Answer> others) {

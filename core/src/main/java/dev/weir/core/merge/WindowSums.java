@@ -220,12 +220,17 @@ public final class WindowSums {
     bySource = new ArrayList<>(Collections.nCopies(job.sources().count(), InputCounts.NONE));
     ofAllSources = InputCounts.NONE;
     for (Partial partial : partials) {
-      int partition = partial.spans().isEmpty() ? 0 : partial.spans().get(0).partition();
-      count(job.sourceOf(partition), InputCounts.of(partial.counts()));
+      count(sourceOf(partial), InputCounts.of(partial));
     }
     for (int partition = 0; partition < coverage.partitions(); partition++) {
       count(job.sourceOf(partition), coverage.countsOf(partition));
     }
+  }
+
+  private int sourceOf(Partial partial) {
+    return compiled
+        .job()
+        .sourceOf(partial.spans().isEmpty() ? 0 : partial.spans().get(0).partition());
   }
 
   private void count(int source, InputCounts more) {

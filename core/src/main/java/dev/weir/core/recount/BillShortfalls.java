@@ -108,13 +108,17 @@ public final class BillShortfalls {
   }
 
   private Optional<String> sourceBeyond(double tolerance, List<Shortfall> open) {
-    return bySource.beyond(tolerance, open.stream().map(Shortfall::cause).distinct().toList());
+    return bySource.beyond(tolerance, open);
   }
 
-  /** Whether the verdict depends on which sources some events were of, and the parts do not say. */
+  /**
+   * Whether the verdict depends on which sources some events were of, and the parts may overstate
+   * that.
+   */
   public boolean needsSources(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open = open(accepted);
-    return parts.stream().anyMatch(ExactTotals::guessesSources)
+    return (parts.stream().anyMatch(ExactTotals::guessesSources)
+            || !open.stream().allMatch(each -> each.doubt().knowsSources()))
         && !isBeyond(tolerance, open)
         && sourceBeyond(tolerance, open).isPresent();
   }

@@ -15,6 +15,7 @@ import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.sample.EventBatch;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -150,6 +151,7 @@ public final class ExactTotals {
 
   private void addEvent(long paneStartMs, EventBatch.Events at) {
     events++;
+    bySource.addRead();
     if (at.isTombstone() && !compiled.job().rules().isBeforeFormat4()) {
       return;
     }
@@ -221,7 +223,7 @@ public final class ExactTotals {
     return bySource;
   }
 
-  /** Whether it has unused events whose source is unknown. */
+  /** Whether it has unused events that it did not read, and so may overstate a source's share. */
   boolean guessesSources() {
     return guessesSources;
   }
@@ -249,20 +251,25 @@ public final class ExactTotals {
   }
 
   /**
-   * Counts the events behind such sums. Any invalid one may have passed the query's WHERE, and be
-   * of any source.
+   * Counts the events behind such sums. Any invalid one may have passed the query's WHERE.
    *
    * @param counted no more than passed it and were used
    * @param fewestEvents the same for each sum
+   * @param ofSubset no fewer than were unused, by the name of a subset of the sources
    */
   public void countEvents(
-      long all, long counted, long invalidOnes, long late, ToLongFunction<Aggregate> fewestEvents) {
+      long all,
+      long counted,
+      long invalidOnes,
+      long late,
+      ToLongFunction<Aggregate> fewestEvents,
+      Function<String, SubsetCounts> ofSubset) {
     events += all;
     invalid += invalidOnes;
     owners.addSelected(invalidOnes);
     eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += counted;
     eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += late;
-    bySource.addOfAnySource(invalidOnes, late, fewestEvents);
+    bySource.addCounted(ofSubset, fewestEvents, counted + invalidOnes + late >= all);
     guessesSources |= invalidOnes + late > 0;
   }
 

@@ -1,37 +1,29 @@
 package dev.weir.core.recount;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.SourceReach;
+import dev.weir.core.job.SourceSubset;
 import dev.weir.core.job.Sources;
+import dev.weir.core.merge.SubsetCounts;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
-/**
- * A bill's unused events as a share of the sources that each of its sums rests on. Beside a heavy
- * source, all events of a light one could otherwise be lost within the tolerance. It holds nothing
- * for a sum to which all of the query's sources can add. One thread owns an instance.
- */
+/** What a bill may lack, as a share of each {@link SourceSubset}. One thread owns an instance. */
 final class SourceShares {
 
-  /** The events of one set of sources. */
+  /** The events of one subset. */
   private static final class Counts {
-    final String names;
+    long read;
     long used;
     long invalid;
     long late;
-
-    Counts(String names) {
-      this.names = names;
-    }
 
     long unused(ShortfallCause cause) {
       return switch (cause) {
@@ -41,44 +33,40 @@ final class SourceShares {
       };
     }
 
-    double shareOf(long unused) {
-      return unused / Math.max(1.0, (double) (used + invalid + late));
+    double shareOf(long unused, long inDoubt) {
+      double selected = Math.max(1.0, (double) (used + invalid + late));
+      return unused / selected + inDoubt / Math.max(selected, (double) read);
     }
   }
 
-  private final Map<Long, Counts> bySet = new TreeMap<>();
-  private final Map<Aggregate, Long> setByAggregate = new HashMap<>();
+  private final Map<SourceSubset, Counts> bySubset =
+      new TreeMap<>(Comparator.comparingLong(SourceSubset::sources));
+  private final Map<Aggregate, SourceSubset> subsets = new HashMap<>();
   private Counts[] ofSource = {};
 
   /** One that only takes in others. */
   SourceShares() {}
 
   SourceShares(Job job, Query query, List<Aggregate> aggregates) {
-    SourceReach reach = new SourceReach(job.sources(), job.fields());
-    long read = reach.of(query.where());
     for (Aggregate aggregate : aggregates) {
-      long set = reach.of(query.where(), aggregate);
-      setByAggregate.put(aggregate, set);
-      if (set != read && set != 0) {
-        bySet.computeIfAbsent(set, any -> new Counts(namesOf(job, set)));
-      }
+      SourceSubset.of(job, query, aggregate).ifPresent(subset -> subsets.put(aggregate, subset));
     }
-  }
-
-  private static String namesOf(Job job, long set) {
-    return IntStream.range(0, job.sources().count())
-        .filter(source -> Sources.has(set, source))
-        .mapToObj(job.topics()::get)
-        .collect(joining(" and "));
+    subsets.values().forEach(subset -> bySubset.put(subset, new Counts()));
   }
 
   /** Says whose the next events are. */
   void beginSource(int source) {
     ofSource =
-        bySet.keySet().stream()
-            .filter(set -> Sources.has(set, source))
-            .map(bySet::get)
+        bySubset.keySet().stream()
+            .filter(subset -> Sources.has(subset.sources(), source))
+            .map(bySubset::get)
             .toArray(Counts[]::new);
+  }
+
+  void addRead() {
+    for (Counts counts : ofSource) {
+      counts.read++;
+    }
   }
 
   void addInvalid() {
@@ -98,47 +86,63 @@ final class SourceShares {
   }
 
   /**
-   * Takes unused events whose source is unknown to be of each.
+   * Takes the counts that results give.
    *
    * @param fewestEvents how many at least were used for a sum
+   * @param usesTheRest whether every event that is not counted as unused was used
    */
-  void addOfAnySource(long invalid, long late, ToLongFunction<Aggregate> fewestEvents) {
-    bySet.forEach(
-        (set, counts) -> {
-          counts.invalid += invalid;
-          counts.late += late;
-          counts.used +=
-              setByAggregate.keySet().stream()
-                  .filter(aggregate -> (setByAggregate.get(aggregate) & ~set) == 0)
+  void addCounted(
+      Function<String, SubsetCounts> ofSubset,
+      ToLongFunction<Aggregate> fewestEvents,
+      boolean usesTheRest) {
+    bySubset.forEach(
+        (subset, counts) -> {
+          SubsetCounts more = ofSubset.apply(subset.name());
+          long fewest =
+              subsets.keySet().stream()
+                  .filter(aggregate -> subset.contains(subsets.get(aggregate)))
                   .mapToLong(fewestEvents)
                   .max()
                   .orElse(0);
+          counts.read += more.events();
+          counts.invalid += more.invalid();
+          counts.late += more.lateOrWild();
+          counts.used +=
+              Math.max(
+                  fewest, usesTheRest ? more.events() - more.invalid() - more.lateOrWild() : 0);
         });
   }
 
   /** Late events of one source that were found beyond a bill's input. */
   void addLate(int source, long late) {
-    bySet.forEach((set, counts) -> counts.late += Sources.has(set, source) ? late : 0);
+    bySubset.forEach(
+        (subset, counts) -> counts.late += Sources.has(subset.sources(), source) ? late : 0);
   }
 
   void absorb(SourceShares other) {
-    other.bySet.forEach(
-        (set, theirs) -> {
-          Counts own = bySet.computeIfAbsent(set, any -> new Counts(theirs.names));
+    other.bySubset.forEach(
+        (subset, theirs) -> {
+          Counts own = bySubset.computeIfAbsent(subset, any -> new Counts());
+          own.read += theirs.read;
           own.used += theirs.used;
           own.invalid += theirs.invalid;
           own.late += theirs.late;
         });
   }
 
-  /** Describes a set of sources that has lost more than a share of its events to some causes. */
-  Optional<String> beyond(double tolerance, List<ShortfallCause> causes) {
-    for (Counts counts : bySet.values()) {
-      long unused = causes.stream().mapToLong(counts::unused).sum();
-      if (counts.shareOf(unused) > tolerance) {
+  /** Describes a subset of whose events some shortfalls are more than a share. */
+  Optional<String> beyond(double tolerance, List<Shortfall> shortfalls) {
+    for (var each : bySubset.entrySet()) {
+      SourceSubset subset = each.getKey();
+      Counts counts = each.getValue();
+      long unused =
+          shortfalls.stream().map(Shortfall::cause).distinct().mapToLong(counts::unused).sum();
+      long inDoubt =
+          shortfalls.stream().mapToLong(its -> its.doubt().mostOf(subset.sources())).sum();
+      if (counts.shareOf(unused, inDoubt) > tolerance) {
         return Optional.of(
             "%d of them are of %s, on which alone some columns rest, beside %d that are used."
-                .formatted(unused, counts.names, counts.used));
+                .formatted(unused + inDoubt, subset.name().replace(",", " and "), counts.used));
       }
     }
     return Optional.empty();

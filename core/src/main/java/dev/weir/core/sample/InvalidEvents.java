@@ -26,6 +26,11 @@ public record InvalidEvents(long seen, long unreadable, Map<String, Count> byQue
    * @param estimate with each one that was seen divided by its keep probability
    */
   public record Count(long seen, double estimate) {
+    /** The estimate in whole events, and never fewer than were seen. */
+    public long rounded() {
+      return Math.max(seen, Math.round(estimate));
+    }
+
     Count plus(Count other) {
       return new Count(seen + other.seen, estimate + other.estimate);
     }

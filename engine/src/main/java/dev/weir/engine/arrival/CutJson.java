@@ -32,9 +32,18 @@ record CutJson(
     List<Long> offsets,
     List<Integer> leaderEpochs,
     List<Integer> truncated,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, CutDoubt> doubt) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Doubt> doubt) {
   private static final int VERSION = 1;
   private static final int MOST_PARTITIONS = 1_000_000;
+
+  /** A partition is of one source, so its doubt names none. */
+  record Doubt(long before, long after) {
+    static final Doubt NONE = new Doubt(0, 0);
+
+    CutDoubt inCore() {
+      return new CutDoubt(before, after);
+    }
+  }
 
   CutJson {
     doubt = Objects.requireNonNullElse(doubt, Map.of());
@@ -63,7 +72,8 @@ record CutJson(
                 .filter(end -> !end.doubt().equals(CutDoubt.NONE))
                 .collect(
                     Collectors.toMap(
-                        WindowBoundaryCut.End::partition, WindowBoundaryCut.End::doubt))));
+                        WindowBoundaryCut.End::partition,
+                        end -> new Doubt(end.doubt().before(), end.doubt().after())))));
   }
 
   /** Empty for anything else that somebody has written to the topic. */
@@ -79,7 +89,7 @@ record CutJson(
         && partitionCount <= MOST_PARTITIONS
         && Stream.of(partitions, offsets, leaderEpochs, truncated)
             .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
-        && doubt.values().stream().allMatch(Objects::nonNull)
+        && doubt.values().stream().allMatch(its -> its != null && its.before >= 0 && its.after >= 0)
         && offsets.size() == partitions.size()
         && leaderEpochs.size() == partitions.size()
         && partitions.stream().allMatch(partition -> partition >= 0 && partition < partitionCount)
@@ -100,6 +110,6 @@ record CutJson(
         offsets.get(index),
         leaderEpochs.get(index),
         truncated.contains(partition),
-        doubt.getOrDefault(partition, CutDoubt.NONE));
+        doubt.getOrDefault(partition, Doubt.NONE).inCore());
   }
 }

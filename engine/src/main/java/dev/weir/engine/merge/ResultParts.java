@@ -7,8 +7,10 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.signed.SignedSumAnswer;
@@ -26,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Turns a result into the parts that a {@link ResultSender} publishes: for each query, its rows as
@@ -42,6 +45,7 @@ public final class ResultParts {
 
   private final UncertainCutAnswer doubted;
   private final boolean isSelective;
+  private final Map<String, SubsetCounts> bySource;
 
   private ResultParts(Job job, Result result, Query query, boolean late) {
     this(
@@ -50,6 +54,7 @@ public final class ResultParts {
         query,
         query.measures().stream().map(Measure::name).toList(),
         result.windowMs() + job.windowLengthMs(),
+        result.countsOf(SourceSubset.allOf(job, query), query),
         late);
   }
 
@@ -60,12 +65,19 @@ public final class ResultParts {
         window.composition().stated(),
         window.composition().columns().stream().map(ComposedQuery.Column::name).toList(),
         window.endMs(),
+        window.bySource(),
         late);
   }
 
   private ResultParts(
-      Job job, Result result, Query query, List<String> measures, long endMs, boolean late) {
-
+      Job job,
+      Result result,
+      Query query,
+      List<String> measures,
+      long endMs,
+      Map<String, SubsetCounts> bySource,
+      boolean late) {
+    this.bySource = bySource;
     this.result = result.seenBy(job, query);
     this.query = query;
 
@@ -199,7 +211,13 @@ public final class ResultParts {
     Result nothing = nothing(window.result().windowMs(), 0);
     ResultParts writer =
         new ResultParts(
-            job, nothing, window.composition().stated(), List.of(), window.endMs(), false);
+            job,
+            nothing,
+            window.composition().stated(),
+            List.of(),
+            window.endMs(),
+            Map.of(),
+            false);
     return List.of(writer.promisingNothing(least, 1, window.unrecountable().get()));
   }
 
@@ -274,8 +292,11 @@ public final class ResultParts {
     }
     InvalidEvents.Count invalid = result.invalidIn(answer.query());
     field("events_invalid").number(invalid.seen());
-    if (Math.round(invalid.estimate()) > invalid.seen()) {
-      field("events_invalid_estimate").number(Math.round(invalid.estimate()));
+    if (invalid.rounded() > invalid.seen()) {
+      field("events_invalid_estimate").number(invalid.rounded());
+    }
+    if (!bySource.isEmpty()) {
+      countsBySource(first);
     }
     if (result.edges().isKnown() && !result.edges().isSound()) {
       doubt(field("start_doubt"), result.edges().start());
@@ -300,8 +321,31 @@ public final class ResultParts {
     return json.raw("}");
   }
 
+  private void countsBySource(boolean withEvents) {
+    field("by_source");
+    String before = "{";
+    for (var subset : bySource.entrySet()) {
+      SubsetCounts counts = subset.getValue();
+      json.raw(before).string(subset.getKey()).raw(":{\"events\":");
+      json.number(withEvents ? counts.events() : 0);
+      field("invalid").number(counts.invalid());
+      field("late").number(counts.late());
+      field("wild").number(counts.wild()).raw(END);
+      before = ",";
+    }
+    json.raw(END);
+  }
+
   private static void doubt(JsonRecordBuilder to, CutDoubt doubt) {
-    to.raw("{\"before\":").number(doubt.before()).raw(",\"after\":").number(doubt.after()).raw(END);
+    to.raw("{\"before\":").number(doubt.before()).raw(",\"after\":").number(doubt.after());
+    if (!doubt.bySource().isEmpty()) {
+      to.member("by_source")
+          .raw(
+              doubt.bySource().stream()
+                  .map(String::valueOf)
+                  .collect(Collectors.joining(",", "[", "]")));
+    }
+    to.raw(END);
   }
 
   private JsonRecordBuilder field(String name) {

@@ -106,7 +106,7 @@ public final class SourcesInput implements InputSource {
   @Override
   public CutDoubt doubtAt(long boundaryMs) {
     return at(boundaryMs)
-        .map(each -> each.getValue().doubtAt(boundaryMs))
+        .map(each -> each.getValue().doubtAt(boundaryMs).ofSource(each.getKey()))
         .reduce(CutDoubt::plus)
         .orElse(CutDoubt.NONE);
   }

@@ -43,6 +43,7 @@ public record BillEdges(List<Long> boundariesMs) {
         new Shortfall(
             ShortfallCause.UNCERTAIN_CUT,
             isShareOfTotal ? events : Shortfall.UNKNOWN,
-            explanation));
+            explanation,
+            doubt));
   }
 }

@@ -7,6 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.RecordKind;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.OptionalDouble;
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
  * @param eventsLateError how far the late and the wild may each be from the truth
+ * @param bySource empty unless some column rests on only some of the query's sources
  * @param startDoubt null unless one of its cuts is unsound, and so is {@code endDoubt}
  * @param asCut null, or beside an unsound cut the record of what lies between the cuts
  * @param lateFromMs the late events' own times are from this until {@code lateToMs}. Both are 0 if
@@ -50,6 +52,7 @@ public record ShardWindowRecord(
     long eventsLateError,
     @JsonProperty("late_from") long lateFromMs,
     @JsonProperty("late_to") long lateToMs,
+    Map<String, SubsetCounts> bySource,
     Map<String, Ceiling> unlisted,
     boolean degraded,
     List<String> reasons,
@@ -64,6 +67,10 @@ public record ShardWindowRecord(
 
   /** The year 10000, which RFC 3339 cannot write. */
   private static final long LATEST_MS = 253_402_300_800_000L;
+
+  public ShardWindowRecord {
+    bySource = bySource == null ? Map.of() : Map.copyOf(bySource);
+  }
 
   /**
    * The most that the groups without a row can have.

@@ -40,7 +40,11 @@ public record RecentUnusedEvents(UnusedEvents counts, long leastAgeMs) {
             Trouble.Cause.UNUSED_INPUT,
             Trouble.Severity.ALARM,
             "query " + query,
-            "Query %s is leaving out %s of the events".formatted(query, percent(counts.share())),
+            "Query %s is leaving out %s of the events%s"
+                .formatted(
+                    query,
+                    percent(counts.share()),
+                    counts.worstSubset().map(" of "::concat).orElse("")),
             ("Lately %s were late, %s had no time or one too far ahead, and %s were invalid. That is over the"
                     + " job's tolerance, so totals are degraded and bills are refused.")
                 .formatted(

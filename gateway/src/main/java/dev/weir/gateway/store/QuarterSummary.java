@@ -68,6 +68,11 @@ record QuarterSummary(
         .orElse(WindowEdges.SOUND);
   }
 
+  QuarterSummary with(WindowEvents other) {
+    return new QuarterSummary(
+        firstMs, lastMs, progress, counts, events, other, firstEdges, lastEdges, stragglers);
+  }
+
   long startMs() {
     return QuarterHourSums.startOf(firstMs);
   }

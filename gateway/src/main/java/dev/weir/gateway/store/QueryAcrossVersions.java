@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.SourceSubset;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -213,9 +214,16 @@ final class QueryAcrossVersions {
 
   /** The unused events that a range may lack. Any version may have counted them. */
   UnusedEvents unusedFor(long fromMs, long toMs) {
+    // A column that only some versions have has no upper bound anyway.
+    List<SourceSubset> throughout =
+        parts(fromMs, toMs).stream()
+            .map(part -> part.history.rules().subsets())
+            .reduce((some, others) -> some.stream().filter(others::contains).toList())
+            .orElse(List.of());
     return versions.stream()
         .map(each -> each.facts().unusedFor(fromMs, toMs))
-        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
+        .reduce(UnusedEvents.NONE, UnusedEvents::plus)
+        .judgedBy(throughout);
   }
 
   /** Covers each range between some window boundaries, in the measures of one version. */

@@ -117,12 +117,10 @@ record RangeFacts(
             .filter(events -> events.mayHaveLateEventsOf(fromMs, toMs))
             .map(WindowEvents::unused)
             .reduce(UnusedEvents.NONE, UnusedEvents::plus);
-    return new UnusedEvents(
-        own.all(),
-        own.invalid() + counted(toMs, toMs + latenessMs).invalid(),
-        during.late() + after.late(),
-        during.wild(),
-        during.lateError() + after.lateError());
+    return own.withoutLateAndWild()
+        .plus(counted(toMs, toMs + latenessMs).onlyInvalid())
+        .plus(during.onlyLateAndWild())
+        .plus(after.onlyLate());
   }
 
   /** Recent late events are told apart by window, and older ones by quarter. */

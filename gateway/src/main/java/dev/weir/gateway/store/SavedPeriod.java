@@ -71,7 +71,12 @@ public final class SavedPeriod {
     WireWriter out = new WireWriter().number(VERSION).text(origin).text(query).number(startMs);
     out.list(parts, SavedPart::write).flag(summary.isPresent());
     summary.ifPresent(its -> its.write(out));
-    return out.number(resumeMs).seal();
+    out.number(resumeMs);
+    summary
+        .map(QuarterSummary::counted)
+        .filter(WindowEvents::isBySource)
+        .ifPresent(its -> its.writeBySource(out));
+    return out.seal();
   }
 
   /** Empty unless the bytes are whole, of this version, and from this origin. */
@@ -81,11 +86,15 @@ public final class SavedPeriod {
   }
 
   private static SavedPeriod read(WireReader in) {
-    return new SavedPeriod(
-        in.text().intern(),
-        in.number(),
-        in.list(SavedPart::read),
-        in.flag() ? Optional.of(QuarterSummary.read(in)) : Optional.empty(),
-        in.number());
+    String query = in.text().intern();
+    long startMs = in.number();
+    List<SavedPart> parts = in.list(SavedPart::read);
+    Optional<QuarterSummary> summary =
+        in.flag() ? Optional.of(QuarterSummary.read(in)) : Optional.empty();
+    long resumeMs = in.number();
+    if (in.hasMore()) {
+      summary = summary.map(its -> its.with(its.counted().readBySource(in)));
+    }
+    return new SavedPeriod(query, startMs, parts, summary, resumeMs);
   }
 }

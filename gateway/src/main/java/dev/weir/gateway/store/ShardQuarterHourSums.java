@@ -228,7 +228,9 @@ public final class ShardQuarterHourSums {
 
     entries.forEach(entry -> entry.events().write(out));
     entries.forEach(entry -> entry.events().writeUnused(out));
-
+    if (entries.stream().anyMatch(entry -> entry.events().isBySource())) {
+      entries.forEach(entry -> entry.events().writeBySource(out));
+    }
     return out.seal();
   }
 
@@ -280,7 +282,9 @@ public final class ShardQuarterHourSums {
             .anyMatch(each -> each.reasons().contains(GroupTotal.INVALID_INPUT))) {
       entries.replaceAll(entry -> entry.with(WindowEvents.UNKNOWN));
     }
-
+    if (in.hasMore()) {
+      entries.replaceAll(entry -> entry.with(entry.events().readBySource(in)));
+    }
     return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
   }
 }

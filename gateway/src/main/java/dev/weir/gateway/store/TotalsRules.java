@@ -12,6 +12,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.result.ShardWindowRecord;
@@ -58,6 +59,10 @@ public final class TotalsRules {
   /** By slot, whether the sum may be negative. A ceiling on such a sum is a floor as well. */
   private final boolean[] signed;
 
+  /** By slot. Empty for a sum to which all of the query's sources can add. */
+  private final List<Optional<SourceSubset>> subsetOfSlot;
+
+  private final List<SourceSubset> subsets;
   private final List<Measure> totalled;
   private final ComputedColumns computed;
   private final ExtremeColumns extremes;
@@ -86,6 +91,11 @@ public final class TotalsRules {
     for (int slot = 0; slot < signed.length; slot++) {
       signed[slot] = job.isSigned(measure(slot));
     }
+    subsetOfSlot =
+        IntStream.range(0, signed.length)
+            .mapToObj(slot -> SourceSubset.of(job, query, measure(slot).numerator()))
+            .toList();
+    subsets = SourceSubset.allOf(job, query);
     totalled =
         columns.stream()
             .flatMap(column -> column.measure().stream())
@@ -366,9 +376,20 @@ public final class TotalsRules {
     List<ShortfallCause> causes = unused.causes(job.tolerance());
     if (!causes.isEmpty()) {
       UnusedEvents shown = reader.hidesUnlisted() ? unused.roundedUp() : unused;
-      addCeilings(sums, bySlot(slot -> (double) (shown.count() + shown.lateError()) * cap(slot)));
+      addCeilings(sums, bySlot(slot -> (double) mostLacked(shown, slot) * cap(slot)));
     }
     return causes;
+  }
+
+  private long mostLacked(UnusedEvents unused, int slot) {
+    return subsetOfSlot
+        .get(slot)
+        .map(subset -> unused.mostOf(subset.name()).unused())
+        .orElse(unused.count() + unused.lateError());
+  }
+
+  List<SourceSubset> subsets() {
+    return subsets;
   }
 
   /**

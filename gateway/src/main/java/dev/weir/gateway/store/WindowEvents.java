@@ -1,8 +1,10 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.engine.result.ShardWindowRecord;
+import java.util.Map;
 
 /**
  * What one shard's result says of the number of events in its window.
@@ -21,7 +23,7 @@ record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, long lat
   static final WindowEvents UNKNOWN = new WindowEvents(NO_COUNT, NO_COUNT);
 
   private WindowEvents(long all, long missing) {
-    this(missing, new UnusedEvents(all, 0, 0, 0, 0), 0, 0);
+    this(missing, new UnusedEvents(all, 0, 0, 0, 0, Map.of()), 0, 0);
   }
 
   static WindowEvents of(ShardWindowRecord window) {
@@ -81,8 +83,21 @@ record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, long lat
     out.number(lateFromMs).number(lateToMs);
   }
 
+  boolean isBySource() {
+    return !unused.bySource().isEmpty();
+  }
+
+  void writeBySource(WireWriter out) {
+    SubsetCounts.writeAll(unused.bySource(), out);
+  }
+
+  WindowEvents readBySource(WireReader in) {
+    return new WindowEvents(missing, unused.with(SubsetCounts.readAll(in)), lateFromMs, lateToMs);
+  }
+
   WindowEvents readUnused(WireReader in) {
-    var read = new UnusedEvents(all(), in.number(), in.number(), in.number(), in.number());
+    var read =
+        new UnusedEvents(all(), in.number(), in.number(), in.number(), in.number(), Map.of());
     return new WindowEvents(missing, read, in.number(), in.number());
   }
 }

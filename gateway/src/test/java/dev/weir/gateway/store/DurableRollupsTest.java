@@ -6,8 +6,12 @@ import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.MemoryRollupLog;
+import dev.weir.query.JobFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -174,6 +178,25 @@ class DurableRollupsTest {
         });
     assertThat(spend(writer, 0, end).estimate())
         .isEqualTo(before.totals().get(0).bounds().get(0).estimate() + 5);
+  }
+
+  @Test
+  void aNewGatewayKnowsWhichSourceAnOldRangesInvalidEventsWereOf() throws Exception {
+    String sources = Files.readString(Path.of("..", "examples", "pacing-sources.yaml"));
+    log.change(writer, QUARTER, any -> sources);
+    var counts =
+        Map.of(
+            "impressions", new SubsetCounts(4996, 1, 0, 0), "clicks", new SubsetCounts(4, 3, 0, 0));
+    publish(QUARTER, END, draft -> draft.with("events_invalid", 4).with("by_source", counts));
+    ResultStore fresh = log.store(Long.MAX_VALUE);
+    fresh.addJobVersion(2, JobFile.parse(sources), timeOf(QUARTER));
+    var query = rollups.attach(fresh).publisherOf("pacing", timeOf(ODD)).orElseThrow();
+
+    for (int from : List.of(QUARTER, ODD)) {
+      UnusedEvents unused =
+          patiently(() -> fresh.totals().unused(query, timeOf(from), timeOf(DAY)));
+      assertThat(unused.bySource()).isEqualTo(counts);
+    }
   }
 
   private ResultStore gateway() {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -142,6 +146,54 @@ class SourcesIT {
       assertThat(site.run("recount", "--query", "spend", "--from", addedMs, "--to", toMs))
           .contains("\"c0\",%d".formatted(60 * 7));
     }
+  }
+
+  @Test
+  void aLightSourcesJunkDegradesTotalsAndRefusesBillsThoughAHeavyOnesDoesNot() throws Exception {
+    try (Site site = new Site(folder, "30s", example() + "tolerance: 1%\n")) {
+      site.createInput(2, "LogAppendTime");
+      createClicks(1, "LogAppendTime");
+      int port = FreePorts.free();
+      ChildProcess node = site.startNodeOn(port);
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      send(site, 2, 0);
+      producer.send(new ProducerRecord<>(site.input(), "junk")).get();
+      long soundMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      site.awaitWindowsPast(soundMs);
+      producer.send(new ProducerRecord<>(clicks, "junk")).get();
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      assertThat(awaitTotal(port, fromMs, toMs, 2).get("past_tolerance").asBoolean()).isTrue();
+      node.kill();
+      site.startNodeOn(port);
+
+      assertThat(awaitTotal(port, fromMs, soundMs, 1).get("past_tolerance").asBoolean()).isFalse();
+      JsonNode row = awaitTotal(port, fromMs, toMs, 2).at("/rows/0");
+      assertThat(row.get("reasons").toString()).contains("invalid_input");
+      assertThat(row.at("/pace/clicks").asInt(Integer.MAX_VALUE)).isPositive();
+      assertThat(site.run("bill", "--from", fromMs, "--to", soundMs)).doesNotContain("overstate");
+      ChildProcess bill =
+          site.start(
+              "bill", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs);
+      assertThat(bill.awaitExit(Site.PATIENCE)).isEqualTo(1);
+      assertThat(bill.output()).contains("1 of them are of " + clicks);
+    }
+  }
+
+  private static JsonNode awaitTotal(int port, long fromMs, long toMs, int invalid) {
+    URI uri =
+        URI.create(
+            "http://127.0.0.1:%d/api/queries/pacing/totals?from=%d&to=%d"
+                .formatted(port, fromMs, toMs));
+    return await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              try (var in = uri.toURL().openStream()) {
+                return JsonRecords.read(in.readAllBytes(), JsonNode.class);
+              }
+            },
+            total -> total.get("events_invalid").asInt() == invalid);
   }
 
   private static boolean lacksOnlyClicks(List<RawResultRecord> rows) {

@@ -8,6 +8,8 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Field;
@@ -20,21 +22,27 @@ import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.SamplePlanner;
+import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -310,20 +318,123 @@ class SourcesTest {
         fewest -> {
           var totals =
               new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
-          totals.countEvents(1_000_000, 999_995, 5, 0, sum -> fewest);
+          totals.countEvents(
+              1_000_000, 999_995, 5, 0, sum -> fewest, any -> SubsetCounts.ofAnySource(5, 0, 0));
           return new BillShortfalls(List.of(totals)).needsSources(0.001, List.of());
         };
 
     assertThat(List.of(100L, 10_000L)).map(needsInput).containsExactly(true, false);
   }
 
-  private static BillShortfalls billOf(List<Written> wins, List<Written> clicks) {
+  @Test
+  void aBillFromResultsNeedsNoInputIfTheySayThatTheHeavySourceHadTheJunk() {
+    Job job = job(PACING);
+    var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
+    var counts =
+        Map.of("w", new SubsetCounts(999_900, 5, 0, 0), "c", new SubsetCounts(100, 0, 0, 0));
+
+    totals.countEvents(1_000_000, 999_995, 5, 0, sum -> 0, counts::get);
+
+    assertThat(new BillShortfalls(List.of(totals)).needsSources(0.001, List.of())).isFalse();
+    new BillShortfalls(List.of(totals)).requireWithin(0.001, List.of());
+  }
+
+  @Test
+  void theDoubtAtACutIsAShareOfItsOwnSourceInABill() {
+    Function<CutDoubt, BillShortfalls> bill =
+        doubt ->
+            billOf(
+                Collections.nCopies(5000, keyed("a", "{'g':'a','cost':10}")),
+                Collections.nCopies(4, new Text("{'g':'a'}")),
+                new Shortfall(ShortfallCause.UNCERTAIN_CUT, 2, "", doubt));
+    CutDoubt two = new CutDoubt(0, 2);
+
+    bill.apply(two.ofSource(0)).requireWithin(0.001, List.of());
+    assertThatThrownBy(() -> bill.apply(two.ofSource(1)).requireWithin(0.001, List.of()))
+        .hasMessageContainingAll("2 of them are of c", "--accept uncertain_cut");
+    bill.apply(two.ofSource(1)).requireWithin(0.001, List.of(ShortfallCause.UNCERTAIN_CUT));
+    assertThat(List.of(two, two.ofSource(1)))
+        .map(doubt -> bill.apply(doubt).needsSources(0.001, List.of()))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void savedEdgesKeepEachSourcesDoubt() {
+    WindowEdges both =
+        new WindowEdges(false, CutDoubt.NONE, new CutDoubt(70, 90))
+            .ofSource(0)
+            .beside(new WindowEdges(false, CutDoubt.NONE, new CutDoubt(3, 1)).ofSource(2));
+    WireWriter out = new WireWriter();
+    both.write(out);
+
+    assertThat(WindowEdges.read(new WireReader(out.toBytes()))).isEqualTo(both);
+    assertThat(both.start()).isEqualTo(CutDoubt.NONE);
+    assertThat(both.end().bySource()).containsExactly(90L, 0L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SUM(v), 0, 1, 2",
+    "SUM(v), 0, -1, 2",
+    "SUM(v), 0, cost - 10, 2",
+    "MAX(v), CAST(NULL AS BIGINT), cost, 2",
+    "AVG(v), CAST(NULL AS BIGINT), cost, 2",
+    "SUM(v), 0, 1, 0",
+    "MAX(v), CAST(NULL AS BIGINT), cost, 0"
+  })
+  void aComposedWindowCountsLateAndInvalidEventsBySource(
+      String measure, String ofWin, String ofClick, int lateClicks) {
+    String sql =
+        ("SELECT g, SUM(won) AS n, %s AS x FROM TABLE(TUMBLE(TABLE e, DESCRIPTOR(t), INTERVAL '10' SECOND))"
+                + " GROUP BY window_start, window_end, g")
+            .formatted(measure);
+    String with =
+        "WITH e AS (SELECT g, t, 1 AS won, %s AS v FROM wins UNION ALL SELECT g, t, 0, %s FROM clicks) ";
+    Job job =
+        numbered(
+            JobFile.parse(
+                SOURCES.replace("{g: {", "{t: {type: timestamp}, g: {")
+                    + queries(with.formatted(ofWin, ofClick) + sql)));
+    CompiledJob compiled = new CompiledJob(job);
+    long firstMs = 1_800_000_000_000L;
+    Composer composer = new Composer(compiled, 1, firstMs);
+    Written late = new Text("{'g':'a','cost':3,'t':%d}".formatted(firstMs - 300_000));
+    List<Written> clicks = new ArrayList<>(Collections.nCopies(lateClicks, late));
+    clicks.add(new Text("{"));
+    Map<String, SubsetCounts> counted = new HashMap<>();
+
+    for (paneMs = firstMs; paneMs < firstMs + 120_000; paneMs += job.windowLengthMs()) {
+      List<List<Written>> events =
+          paneMs == firstMs + 60_000
+              ? List.of(Collections.nCopies(7, late), clicks, List.of())
+              : Collections.nCopies(3, List.of());
+      byte[] sent = PaneResult.of(window(job, events, 1, 1, 1)).toBytes();
+      for (ComposedWindow window :
+          composer.add(List.of(PaneResult.parse(compiled, sent).orElseThrow()))) {
+        window.bySource().forEach((name, its) -> counted.merge(name, its, SubsetCounts::plus));
+      }
+      composer =
+          composer.withRoom(Composer.LEAST_ROOM_BYTES + paneMs - firstMs); // Saves and restores it.
+    }
+
+    assertThat(counted)
+        .isEqualTo(
+            Map.of(
+                "w",
+                new SubsetCounts(7, 0, 7, 0),
+                "c",
+                new SubsetCounts(lateClicks + 1, 1, lateClicks, 0)));
+  }
+
+  private static BillShortfalls billOf(
+      List<Written> wins, List<Written> clicks, Shortfall... more) {
     Job job = job(PACING);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
     totals.beginPartition(0);
     totals.add(0, new SaleBlock(0, wins));
     totals.beginPartition(1);
     totals.add(0, new SaleBlock(0, clicks));
+    Stream.of(more).forEach(totals::note);
     return new BillShortfalls(List.of(totals));
   }
 
@@ -414,7 +525,7 @@ class SourcesTest {
 
   private Partial scan(BatchScanner.Setup setup, int partition, EventBatch all, double keep) {
     BatchScanner scanner = new BatchScanner(setup);
-    scanner.begin(0, Pipeline.AMPLE, new LatestSamplePlans(setup.compiled(), 1));
+    scanner.begin(paneMs, Pipeline.AMPLE, new LatestSamplePlans(setup.compiled(), 1));
     for (long from = 0; from < all.events(); from += 400) {
       long to = Math.min(all.events(), from + 400);
       long read = (long) Math.ceil(keep * (double) (to - from));
@@ -427,7 +538,7 @@ class SourcesTest {
     }
     var span = new OffsetSpan(partition, 0, all.events(), true, true, false);
     return scanner
-        .finish(new Partial.Header(partition, partition, 0, List.of(span)))
+        .finish(new Partial.Header(partition, partition, paneMs, List.of(span)))
         .partials()
         .get(0);
   }
