@@ -1,5 +1,7 @@
 package dev.weir.lab;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
@@ -96,6 +98,25 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("org.apache.kafka..").and(resideOutsideOfPackages(KAFKA_PUBLIC_API)))
         .check(WEIR);
+  }
+
+  /** A group's member polls only to stay in it, and the verifier must share no mistake. */
+  @Test
+  void oneClassTakesRecordsFromKafkasConsumer() {
+    assertThat(productClassesThatUse(".*\\.clients\\.consumer\\.\\w*Consumer\\.poll\\(.*"))
+        .containsExactlyInAnyOrder("TopicReader", "GroupMembership");
+  }
+
+  @Test
+  void oneClassFetchesBatchesOfTheJobsOwnTopics() {
+    assertThat(productClassesThatUse(".*Fetcher\\.ofOwnTopic\\(.*")).containsExactly("TopicTailer");
+  }
+
+  private static Stream<String> productClassesThatUse(String member) {
+    Predicate<String> matches = Pattern.compile(member).asMatchPredicate();
+    return WEIR.that(resideOutsideOfPackages(packages("tools"), packages("lab"))).stream()
+        .filter(type -> type.getAccessesFromSelf().stream().anyMatch(access -> matches.test(access.getTarget().getFullName())))
+        .map(JavaClass::getSimpleName);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.weir.cli.export;
 
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.engine.block.JsonRows;
@@ -11,7 +12,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,8 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.LongSupplier;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -48,8 +46,10 @@ public final class FlatRowExporter implements AutoCloseable {
   private final String into;
   private final FencedWriter writer;
 
-  /** Its own, since a transaction can commit offsets only for the group of a consumer. */
-  private final Consumer<byte[], byte[]> consumer;
+  private final TopicReader reader;
+
+  /** A transaction can commit offsets only for the group of a consumer. */
+  private final ConsumerGroupMetadata group;
 
   private final Map<TopicPartition, TornWindows> torn = new HashMap<>();
   private final Map<TopicPartition, SupersededRows> superseded = new HashMap<>();
@@ -74,7 +74,7 @@ public final class FlatRowExporter implements AutoCloseable {
     this.into = into;
     writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
     writer.claim();
-    consumer =
+    var consumer =
         kafka.consumer(
             Map.of(
                 "group.id",
@@ -83,6 +83,8 @@ public final class FlatRowExporter implements AutoCloseable {
                 ROWS_PER_TRANSACTION,
                 "request.timeout.ms",
                 10_000));
+    this.group = consumer.groupMetadata();
+    reader = new TopicReader(kafka, consumer, Duration.ofMinutes(1));
     rereader = new TopicReader(kafka);
   }
 
@@ -98,23 +100,20 @@ public final class FlatRowExporter implements AutoCloseable {
         sources.add(new TopicPartition(topics.corrections(), shard));
       }
     }
-    consumer.assign(sources);
-    String group = consumer.groupMetadata().groupId();
-    var progress = ExportProgress.find(kafka, group, sources, into, writer.leaders(into).size());
-    sources.forEach(source -> consumer.seek(source, progress.next(source).offset()));
+    var progress = ExportProgress.find(kafka, group.groupId(), sources, into, writer.leaders(into).size());
+    reader.begin(sources, source -> progress.next(source).offset());
     for (TopicPartition source : sources) {
-      LongSupplier logStart = () -> consumer.beginningOffsets(Set.of(source)).get(source);
-      torn.put(source, new TornWindows(progress.next(source), logStart));
+      torn.put(source, new TornWindows(progress.next(source), () -> reader.start(source)));
     }
     progress
         .cutShort()
         .forEach(source -> LOG.warn("Some of {} was deleted before it could be exported", source));
-    var sound = new SoundCopies(kafka, (source, offset) -> torn.get(source).lost());
     LOG.info("Exporting to {}", into);
     Queue<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
+    RecordSink sink = RecordSink.of(fetched::add).withTombstones().onDamage(RecordSink.Damage.MEND_OR_PASS_OVER).whenPassedOver((source, offset) -> torn.get(source).lost());
     while (rows.shards() == shards) {
       if (fetched.isEmpty()) {
-        fetched.addAll(sound.poll(consumer, POLL));
+        reader.step(sink, POLL);
       }
       if (!fetched.isEmpty()) {
         // Reading corrections again could outlast a transaction.
@@ -133,7 +132,7 @@ public final class FlatRowExporter implements AutoCloseable {
                     each,
                     progress.toGroupOffset(
                         each, torn.get(each).position().at(nextOffset(each, fetched)))));
-        writer.send(done, consumer.groupMetadata());
+        writer.send(done, group);
         writer.commit();
         writer.requireClaim();
       }
@@ -146,13 +145,13 @@ public final class FlatRowExporter implements AutoCloseable {
             each -> each.partition() == source.partition() && each.topic().equals(source.topic()))
         .mapToLong(ConsumerRecord::offset)
         .findFirst()
-        .orElseGet(() -> consumer.position(source));
+        .orElseGet(() -> reader.position(source));
   }
 
   /** A job that only older builds have run has no such topic, and older rights do not name it. */
   private boolean hasCorrections() {
     try {
-      return !consumer.partitionsFor(topics.corrections()).isEmpty();
+      return !reader.partitionsOf(topics.corrections()).isEmpty();
     } catch (TopicAuthorizationException e) {
       LOG.warn(
           "Corrections are not exported. Allow Read on {}, and start again", topics.corrections());
@@ -227,7 +226,7 @@ public final class FlatRowExporter implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    KafkaSettings.closeNow(consumer);
+    reader.close();
     rereader.close();
   }
 }

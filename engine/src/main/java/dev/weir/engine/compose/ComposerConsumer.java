@@ -1,5 +1,8 @@
 package dev.weir.engine.compose;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposerLedger;
@@ -9,17 +12,13 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.Ledger;
-import dev.weir.engine.transaction.LedgerConsumer;
 import dev.weir.kafka.CommitLabel;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -35,7 +34,7 @@ final class ComposerConsumer implements AutoCloseable {
   /** Voids the ledgers before it. */
   static final String RESTART_KEY = "restart";
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration GLANCE = Duration.ofMillis(20);
 
   private static final Map<String, Object> SETTINGS =
@@ -47,21 +46,21 @@ final class ComposerConsumer implements AutoCloseable {
           "receive.buffer.bytes",
           -1);
 
-  private final Supplier<Consumer<byte[], byte[]>> consumers;
+  private final Supplier<TopicReader> readers;
   private final JobHistoryFollower history;
   private final ComposerTopics topics;
   private final Ledger<ComposerLedger> ledger;
-  private final LedgerConsumer<ComposerLedger> consumer;
 
+  private TopicReader reader;
   private long ownClaimOffset = -1;
   private Optional<String> outputId = Optional.empty();
 
   ComposerConsumer(
-      Supplier<Consumer<byte[], byte[]>> consumers,
+      Supplier<TopicReader> readers,
       ComposerTopics topics,
       JobHistoryFollower history) {
     this.history = history;
-    this.consumers = consumers;
+    this.readers = readers;
     this.topics = topics;
     // A composer serves every version, and only the first is sure to outlive a restore of Kafka.
     JobManifest first = history.get().first();
@@ -74,12 +73,13 @@ final class ComposerConsumer implements AutoCloseable {
                 JobIdHeader.of(record).isEmpty()
                     ? FormatFeature.COMPOSERS_JOB_ID.isIn(first.format())
                     : history.covering(record).isForeign(record));
-    consumer = new LedgerConsumer<>(ledger, consumers.get());
+    reader = readers.get();
+    reader.readFrom(ledger.partition(), 0);
   }
 
   static ComposerConsumer open(
       KafkaSettings kafka, ComposerTopics topics, JobHistoryFollower history) {
-    return new ComposerConsumer(() -> kafka.consumer(SETTINGS), topics, history);
+    return new ComposerConsumer(() -> new TopicReader(kafka, kafka.consumer(SETTINGS), PATIENCE), topics, history);
   }
 
   Ledger<ComposerLedger> ledger() {
@@ -87,38 +87,38 @@ final class ComposerConsumer implements AutoCloseable {
   }
 
   void reconnect() {
-    consumer.reconnect(consumers.get());
+    reader = reader.replaceWith(readers.get());
   }
 
   void readFrom(TopicPartition feed, long offset) {
-    consumer.readFrom(feed, offset);
+    reader.readFrom(feed, offset);
   }
 
   long position(TopicPartition feed) {
-    return consumer.position(feed);
+    return reader.position(feed);
   }
 
   void hold(TopicPartition feed, boolean hold) {
-    consumer.hold(feed, hold);
+    reader.hold(feed, hold);
   }
 
   /** Says whether anything came. */
   boolean poll(Duration timeout, ComposerLog.Listener listener) {
-    return consumer.poll(timeout, new Records(listener)) > 0;
+    return reader.step(sinkFor(listener), timeout) > 0;
   }
 
   void readLedgerToEnd(ComposerLog.Listener listener) {
-    readLedgerTo(consumer.ledgerEnd(), listener);
+    readLedgerTo(reader.end(ledger.partition()), listener);
   }
 
   void readLedgerToClaim(long offset, ComposerLog.Listener listener) {
     ownClaimOffset = offset;
-    consumer.expectClaimAt(offset);
+    ledger.expectClaimAt(offset, reader);
     readLedgerTo(offset + 1, listener);
   }
 
   void readLedgerTo(long offset, ComposerLog.Listener listener) {
-    consumer.readLedgerTo(offset, new Records(listener));
+    reader.stepTo(ledger.partition(), offset, sinkFor(listener));
   }
 
   Optional<String> outputId() {
@@ -132,48 +132,30 @@ final class ComposerConsumer implements AutoCloseable {
   Optional<byte[]> latestSnapshot() {
     TopicPartition snapshots = topics.snapshots();
     MessageFragments fragments = new MessageFragments();
-    Optional<byte[]> latest = Optional.empty();
-    Consumer<byte[], byte[]> reader = consumers.get();
-    try {
-      reader.assign(List.of(snapshots));
-      while (reader.position(snapshots, TIMEOUT) < end(reader, snapshots)) {
-        for (ConsumerRecord<byte[], byte[]> record : DamagedBatches.pollPast(reader, GLANCE)) {
-          if (ledger.isOwn(record)) {
-            Optional<byte[]> joined = fragments.join(record.value(), record.offset());
-            latest = joined.isPresent() ? joined : latest;
-          }
-        }
+    AtomicReference<byte[]> latest = new AtomicReference<>();
+    RecordSink sink =
+        RecordSink.of(record -> fragments.join(record.value(), record.offset()).ifPresent(latest::set))
+            .unless(record -> !ledger.isOwn(record));
+    try (TopicReader own = readers.get()) {
+      own.readFrom(snapshots, 0);
+      while (own.position(snapshots) < own.end(snapshots)) {
+        own.step(sink, GLANCE);
       }
-    } finally {
-      KafkaSettings.closeNow(reader);
     }
-    return latest;
-  }
-
-  private static long end(Consumer<byte[], byte[]> reader, TopicPartition partition) {
-    return reader.endOffsets(List.of(partition), TIMEOUT).get(partition);
+    return Optional.ofNullable(latest.get());
   }
 
   @Override
   public void close() {
-    consumer.close();
+    reader.close();
   }
 
-  private final class Records implements LedgerConsumer.Listener<ComposerLedger> {
-    private final ComposerLog.Listener listener;
-
-    Records(ComposerLog.Listener listener) {
-      this.listener = listener;
-    }
-
-    @Override
-    public void state(ComposerLedger state) {
-      listener.published(state);
-    }
+  private RecordSink sinkFor(ComposerLog.Listener listener) {
+    return ledger.sink(listener::published, record -> inLedger(record, listener), record -> inFeed(record, listener), offset -> {});
+  }
 
     /** These are bare text, so only the label of a writer's transaction tells them from junk. */
-    @Override
-    public void inLedger(ConsumerRecord<byte[], byte[]> record) {
+    private void inLedger(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
       if (CommitLabel.of(record).isEmpty()) {
         return;
       }
@@ -187,12 +169,10 @@ final class ComposerConsumer implements AutoCloseable {
       }
     }
 
-    @Override
-    public void inFeed(ConsumerRecord<byte[], byte[]> record) {
+    private void inFeed(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
       if (record.value() != null && !history.covering(record).isForeign(record)) {
         int feed = topics.feedOf(record.topic(), record.partition());
         listener.pane(feed, record.offset(), record.value());
       }
     }
   }
-}

@@ -1,5 +1,7 @@
 package dev.weir.engine.late;
 
+import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.follow.TopicTailer;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
@@ -7,7 +9,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,9 @@ public final class LateMarkTask implements WorkerThread.Task {
   private final Supplier<Set<Integer>> merging;
   private final Supplier<Set<Integer>> publishing;
   private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
-  private BlockingBatchFetcher log;
+
+  /** Null after a failure, and when the shards that it merges have changed. */
+  private TopicTailer log;
 
   private final Admin admin;
 
@@ -73,10 +76,14 @@ public final class LateMarkTask implements WorkerThread.Task {
         merging.get().stream()
             .map(shard -> new TopicPartition(context.topics().results(), shard))
             .collect(Collectors.toSet());
-    markers.keySet().retainAll(partitions);
+    if (!markers.keySet().equals(partitions)) {
+      finish();
+      markers.keySet().retainAll(partitions);
+    }
+    int shards = partitions.stream().mapToInt(each -> each.partition() + 1).max().orElse(0);
     boolean worked = true;
     for (TopicPartition partition : partitions) {
-      worked &= catchUp(partition);
+      worked &= catchUp(partition, shards);
     }
     workedNs = worked ? System.nanoTime() : workedNs;
     if (markers.isEmpty()) {
@@ -97,10 +104,10 @@ public final class LateMarkTask implements WorkerThread.Task {
         : Math.min(REST_MS, job.windowLengthMs() - sinceCloseMs + 2 * REST_NEAR_CLOSE_MS);
   }
 
-  private boolean catchUp(TopicPartition partition) {
+  private boolean catchUp(TopicPartition partition, int shards) {
     try {
       if (log == null) {
-        log = BlockingBatchFetcher.ofOwnTopic(context.kafka(), partition.topic());
+        log = new TopicTailer(context.kafka(), partition.topic(), new long[shards], this::take);
       }
 
       long end = log.end(partition.partition(), IsolationLevel.READ_UNCOMMITTED, ANSWER_TIME);
@@ -127,6 +134,10 @@ public final class LateMarkTask implements WorkerThread.Task {
       finish(); // An answer may still come for the read that failed.
       return false;
     }
+  }
+
+  private void take(FetchedBatch batch, int shard) {
+    markers.get(new TopicPartition(context.topics().results(), shard)).take(batch);
   }
 
   private long start(TopicPartition partition, long end) {

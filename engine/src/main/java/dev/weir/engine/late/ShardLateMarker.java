@@ -1,5 +1,7 @@
 package dev.weir.engine.late;
 
+import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.UnmarkedResults.Unmarked;
 import dev.weir.engine.transaction.FencedWriter;
@@ -7,7 +9,6 @@ import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +61,7 @@ final class ShardLateMarker {
    * @param isFirst whether this node publishes the shard, and so is the first in line to mark
    * @param readableEnd asks how far consumers of committed records can read
    */
-  void catchUp(BlockingBatchFetcher log, long end, boolean isFirst, LongSupplier readableEnd) {
+  void catchUp(TopicTailer log, long end, boolean isFirst, LongSupplier readableEnd) {
     readTo(log, end);
     long nowMs = context.clock().nowMs();
     openSinceMs = results.hasOpenMarks() ? Math.min(openSinceMs, nowMs) : Long.MAX_VALUE;
@@ -91,7 +92,7 @@ final class ShardLateMarker {
     }
   }
 
-  private void mark(List<Unmarked> overdue, BlockingBatchFetcher log) {
+  private void mark(List<Unmarked> overdue, TopicTailer log) {
     if (overdue.isEmpty()) {
       return;
     }
@@ -119,17 +120,14 @@ final class ShardLateMarker {
         RecordKind.LATE.mark(record, result.offset()), result.jobVersion());
   }
 
-  private void readTo(BlockingBatchFetcher log, long end) {
-    position =
-        log.read(
-            partition.partition(),
-            position,
-            end,
-            PATIENCE,
-            batch -> {
-              results.take(batch);
-              position = batch.nextOffset();
-            });
+  private void readTo(TopicTailer log, long end) {
+    position = log.read(partition.partition(), position, end, PATIENCE);
+  }
+
+  /** Takes each batch that the log gives it while it catches up. */
+  void take(FetchedBatch batch) {
+    results.take(batch);
+    position = batch.nextOffset();
   }
 
   /** Whether the partition has been cut back or replaced, given its end. */

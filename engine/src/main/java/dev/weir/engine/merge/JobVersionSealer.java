@@ -1,5 +1,8 @@
 package dev.weir.engine.merge;
 
+import org.apache.kafka.common.TopicPartition;
+import java.time.Duration;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
@@ -7,7 +10,6 @@ import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
-import dev.weir.engine.transaction.LedgerConsumer;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -32,6 +34,8 @@ import org.apache.kafka.clients.producer.RecordMetadata;
  * to its own claim, which it cannot do until the seal is committed or aborted.
  */
 public final class JobVersionSealer {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** A shard's ledger, and the offset that the next record will have unless another comes first. */
   private record Reading(PublicationLedger ledger, long nextOffset) {}
@@ -62,8 +66,10 @@ public final class JobVersionSealer {
 
   private Reading read(int shard) {
     Ledger<PublicationLedger> ledger = ShardLedgers.of(topics, version, shard);
-    try (var consumer = new LedgerConsumer<>(ledger, kafka.consumer(Map.of()))) {
-      consumer.readLedgerTo(consumer.ledgerEnd(), state -> {});
+    TopicPartition partition = ledger.partition();
+    try (var reader = new TopicReader(kafka, kafka.consumer(Map.of()), PATIENCE)) {
+      reader.readFrom(partition, 0);
+      reader.stepTo(partition, reader.end(partition), ledger.sink(any -> {}, any -> {}, any -> {}, any -> {}));
       PublicationLedger last =
           ledger.last().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
       if (ledger.isInDoubt()) {
@@ -71,7 +77,7 @@ public final class JobVersionSealer {
             new LedgerRecovery(PartitionTail.readersOf(kafka), version, job, shard)
                 .recover(last, true);
       }
-      return new Reading(last, consumer.ledgerPosition());
+      return new Reading(last, reader.position(partition));
     }
   }
 

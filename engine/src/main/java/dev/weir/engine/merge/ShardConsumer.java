@@ -1,5 +1,7 @@
 package dev.weir.engine.merge;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import static java.util.Map.entry;
 
 import dev.weir.core.failover.Heartbeat;
@@ -10,7 +12,6 @@ import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.Ledger;
-import dev.weir.engine.transaction.LedgerConsumer;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.KafkaInternalRules;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -40,6 +40,8 @@ final class ShardConsumer implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardConsumer.class);
 
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
   /** A poll that brings less than this has most likely left nothing at the broker. */
   private static final int LARGE_POLL_BYTES = 64 << 10;
 
@@ -50,11 +52,11 @@ final class ShardConsumer implements AutoCloseable {
           entry("max.poll.records", 5000),
           entry("receive.buffer.bytes", -1));
 
-  private final Function<String, Consumer<byte[], byte[]>> consumerFrom;
+  private final Function<String, TopicReader> readerFrom;
   private final Ledger<PublicationLedger> ledger;
   private final TopicPartition partials;
   private final JobManifest version;
-  private final LedgerConsumer<PublicationLedger> consumer;
+  private TopicReader reader;
 
   /** The only broker that the consumer was told of; null if it has the user's whole list. */
   private Node enteredAt;
@@ -62,24 +64,25 @@ final class ShardConsumer implements AutoCloseable {
   private Node restartedFrom;
   private long polledBytes;
 
-  /** {@code consumerFrom} makes a consumer that first asks the brokers at some addresses. */
+  /** {@code readerFrom} makes a reader that first asks the brokers at some addresses. */
   ShardConsumer(
-      Function<String, Consumer<byte[], byte[]>> consumerFrom,
+      Function<String, TopicReader> readerFrom,
       String bootstrap,
       TopicNames topics,
       int shard,
       JobManifest version) {
     this.version = version;
-    this.consumerFrom = consumerFrom;
+    this.readerFrom = readerFrom;
     ledger = ShardLedgers.of(topics, version, shard);
     partials = new TopicPartition(topics.partials(), shard);
-    consumer = new LedgerConsumer<>(ledger, consumerFrom.apply(bootstrap));
+    reader = readerFrom.apply(bootstrap);
+    reader.readFrom(ledger.partition(), 0);
   }
 
   static ShardConsumer open(
       KafkaSettings kafka, TopicNames topics, int shard, JobManifest version) {
     return new ShardConsumer(
-        address -> kafka.at(address).consumer(SETTINGS), kafka.bootstrap(), topics, shard, version);
+        address -> new TopicReader(kafka, kafka.at(address).consumer(SETTINGS), PATIENCE), kafka.bootstrap(), topics, shard, version);
   }
 
   /**
@@ -88,7 +91,7 @@ final class ShardConsumer implements AutoCloseable {
    */
   void savedBy(List<PartitionInfo> producersView) {
     Node leader = leaderIn(producersView);
-    Node own = leaderIn(consumer.knownLeaders(producersView.get(0).topic()));
+    Node own = leaderIn(reader.knownLeaders(producersView.get(0).topic()));
     // A consumer that knows no leader will find one by itself, unless the only broker that it knows
     // has gone. It forgets all others whenever it has lost them all for a moment.
     boolean astray =
@@ -99,7 +102,7 @@ final class ShardConsumer implements AutoCloseable {
       LOG.info(
           "Reading shard {} afresh, since broker {} leads it", partials.partition(), leader.id());
       enteredAt = restartedFrom = leader;
-      consumer.reconnect(consumerFrom.apply(KafkaInternalRules.address(leader)));
+      reader = reader.replaceWith(readerFrom.apply(KafkaInternalRules.address(leader)));
     }
   }
 
@@ -117,27 +120,28 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   long ledgerEnd() {
-    return consumer.ledgerEnd();
+    return reader.end(ledger.partition());
   }
 
   long ledgerPosition() {
-    return consumer.ledgerPosition();
+    return reader.position(ledger.partition());
   }
 
   void expectClaimAt(long offset) {
-    consumer.expectClaimAt(offset);
+    ledger.expectClaimAt(offset, reader);
   }
 
   void followPartials(long offset) {
-    consumer.readFrom(partials, offset);
+    reader.readFrom(partials, offset);
   }
 
   void holdPartials(boolean hold) {
-    consumer.hold(partials, hold);
+    reader.hold(partials, hold);
   }
 
   void poll(long timeoutMs, ShardLog.Listener listener) {
-    polledBytes = consumer.poll(Duration.ofMillis(timeoutMs), new Records(listener));
+    RecordSink sink = ledger.sink(listener::published, record -> inLedger(record, listener), record -> inPartials(record, listener), offset -> listener.partial(Optional.empty(), offset));
+    polledBytes = reader.step(sink, Duration.ofMillis(timeoutMs));
   }
 
   boolean mayBeBehind() {
@@ -146,31 +150,17 @@ final class ShardConsumer implements AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close();
+    reader.close();
   }
 
-  private final class Records implements LedgerConsumer.Listener<PublicationLedger> {
-    private final ShardLog.Listener listener;
-
-    Records(ShardLog.Listener listener) {
-      this.listener = listener;
-    }
-
-    @Override
-    public void state(PublicationLedger state) {
-      listener.published(state);
-    }
-
-    @Override
-    public void inLedger(ConsumerRecord<byte[], byte[]> record) {
+    private void inLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
       if (ledger.isClaim(record)) {
         LedgerClaimRecord.parse(record.value(), version.format())
             .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
       }
     }
 
-    @Override
-    public void inFeed(ConsumerRecord<byte[], byte[]> record) {
+    private void inPartials(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
       if (version.isForeign(record)) {
         return;
       }
@@ -182,10 +172,4 @@ final class ShardConsumer implements AutoCloseable {
         listener.partial(Partial.parse(record.value()), record.offset());
       }
     }
-
-    @Override
-    public void damagedInFeed(long offset) {
-      listener.partial(Optional.empty(), offset);
-    }
-  }
 }

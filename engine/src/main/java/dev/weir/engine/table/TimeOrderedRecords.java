@@ -1,5 +1,7 @@
 package dev.weir.engine.table;
 
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.time.Duration;
@@ -10,10 +12,8 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * A topic's committed records, with its partitions merged by timestamp. A key is in several once
@@ -24,7 +24,8 @@ final class TimeOrderedRecords implements AutoCloseable {
 
   private static final Duration POLL = Duration.ofMillis(20);
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final TopicReader reader;
+  private final RecordSink sink;
 
   // By partition.
   private final List<TopicPartition> partitions;
@@ -44,7 +45,7 @@ final class TimeOrderedRecords implements AutoCloseable {
             .map(KafkaInternalRules::address)
             .collect(Collectors.joining(","));
     // A fetch that waits for idle partitions holds up the one that is needed.
-    consumer =
+    var consumer =
         kafka
             .at(addresses)
             .consumer(
@@ -57,8 +58,9 @@ final class TimeOrderedRecords implements AutoCloseable {
                     10,
                     "client.rack",
                     ""));
-    consumer.assign(partitions);
-    partitions.forEach(each -> consumer.seek(each, from[each.partition()]));
+    reader = new TopicReader(kafka, consumer, Duration.ofSeconds(5));
+    reader.begin(partitions, each -> from[each.partition()]);
+    sink = RecordSink.of(record -> fetched.get(record.partition()).add(record)).withTombstones().onDamage(RecordSink.Damage.MEND_OR_FAIL);
   }
 
   /** The oldest record before some ends. Empty if none is left, or one has yet to be fetched. */
@@ -94,24 +96,19 @@ final class TimeOrderedRecords implements AutoCloseable {
   private boolean poll() {
     List<TopicPartition> wanting =
         partitions.stream().filter(each -> fetched.get(each.partition()).isEmpty()).toList();
-    consumer.pause(partitions);
-    consumer.resume(wanting);
-    var records = consumer.poll(POLL);
-    records.forEach(record -> fetched.get(record.partition()).add(record));
+    partitions.forEach(each -> reader.hold(each, !fetched.get(each.partition()).isEmpty()));
+    boolean hasCome = reader.step(sink, POLL) > 0;
     for (TopicPartition each : wanting) {
-      var head = fetched.get(each.partition()).peek();
-      try { // Markers, aborted records and compaction all move it without a record.
-        positions[each.partition()] =
-            head == null ? consumer.position(each, Duration.ZERO) : head.offset();
-      } catch (TimeoutException leaderIsUnknown) {
-        // It has not moved, then.
-      }
+      int p = each.partition();
+      var head = fetched.get(p).peek();
+      // Markers, aborted records and compaction all move it without a record.
+      positions[p] = head == null ? reader.knownPosition(each).orElse(positions[p]) : head.offset();
     }
-    return !records.isEmpty();
+    return hasCome;
   }
 
   @Override
   public void close() {
-    KafkaSettings.closeNow(consumer);
+    reader.close();
   }
 }

@@ -1,5 +1,9 @@
 package dev.weir.engine.transaction;
 
+import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.follow.RecordSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.kafka.JobIdHeader;
@@ -119,6 +123,48 @@ public final class Ledger<T> {
 
   private static boolean isKeyed(ConsumerRecord<byte[], byte[]> record, String key) {
     return Arrays.equals(record.key(), key.getBytes(UTF_8));
+  }
+
+  /**
+   * A sink for a reader of this ledger and its <i>feeds</i>: the partitions from which its writer
+   * makes the output. They share one reader, which the writer steps on its own thread, since it must
+   * know how far it has read before it acts.
+   *
+   * @param onOther gets any record of the ledger that is no new state
+   */
+  public RecordSink sink(
+      Consumer<T> onState,
+      Consumer<ConsumerRecord<byte[], byte[]>> onOther,
+      Consumer<ConsumerRecord<byte[], byte[]>> onFeed,
+      LongConsumer onDamageInFeed) {
+    return RecordSink.of(
+            record -> {
+              if (partition.equals(TopicReader.partitionOf(record))) {
+                hear(record).ifPresentOrElse(onState, () -> onOther.accept(record));
+              } else {
+                onFeed.accept(record);
+              }
+            })
+        .withTombstones()
+        .whenPassedOver(
+            (damaged, offset) -> {
+              if (damaged.equals(partition)) {
+                doubt();
+              } else {
+                onDamageInFeed.accept(offset);
+              }
+            });
+  }
+
+  /**
+   * Takes the offset of the writer's new claim. If its reader is already past that, the topic was
+   * replaced or cut back, and is read again.
+   */
+  public void expectClaimAt(long offset, TopicReader reader) {
+    if (reader.position(partition) > offset) {
+      doubt();
+      reader.readFrom(partition, 0);
+    }
   }
 
   /** Takes the partition's next committed record, and gives the new state if it is one. */

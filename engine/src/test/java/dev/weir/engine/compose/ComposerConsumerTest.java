@@ -1,5 +1,6 @@
 package dev.weir.engine.compose;
 
+import dev.weir.kafka.follow.TopicReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,7 +75,7 @@ class ComposerConsumerTest {
     var history = JobHistory.of(version, JobFile.parse(JobFile.defaultText()));
     consumer =
         new ComposerConsumer(
-            () -> kafka,
+            () -> new TopicReader(null, kafka, Duration.ZERO),
             new ComposerTopics(NAMES, 1, true),
             new JobHistoryFollower(null, NAMES, history));
   }

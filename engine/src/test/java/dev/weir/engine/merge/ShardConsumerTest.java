@@ -1,5 +1,7 @@
 package dev.weir.engine.merge;
 
+import java.time.Duration;
+import dev.weir.kafka.follow.TopicReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +41,7 @@ class ShardConsumerTest {
   private final List<String> asked = new ArrayList<>();
   private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
   private final ShardConsumer log =
-      new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0, VERSION);
+      new ShardConsumer(this::readerFrom, "any:9092", TOPICS, 0, VERSION);
 
   @Test
   void aReplicaThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {
@@ -133,7 +135,7 @@ class ShardConsumerTest {
 
   private boolean hearsAPartialThatNamesNoJob(int format) {
     JobManifest version = VERSION.next("", 0, format, false);
-    try (var shard = new ShardConsumer(this::consumerFrom, "new:9092", TOPICS, 0, version)) {
+    try (var shard = new ShardConsumer(this::readerFrom, "new:9092", TOPICS, 0, version)) {
       shard.followPartials(0);
       consumers
           .get("new:9092")
@@ -201,10 +203,10 @@ class ShardConsumerTest {
     log.poll(0, new Ear());
   }
 
-  private MockConsumer<byte[], byte[]> consumerFrom(String address) {
+  private TopicReader readerFrom(String address) {
     asked.add(address);
     consumers.put(address, new MockConsumer<>("earliest"));
-    return consumers.get(address);
+    return new TopicReader(null, consumers.get(address), Duration.ZERO);
   }
 
   private void claim(String address, long offset, String node) {

@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;

@@ -1,5 +1,7 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.follow.LastEpochs;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;

@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.WindowArithmetic;

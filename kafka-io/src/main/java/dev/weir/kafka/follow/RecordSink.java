@@ -1,9 +1,5 @@
 package dev.weir.kafka.follow;
 
-import dev.weir.kafka.DamagedBatches;
-import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.SoundCopies;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -39,8 +35,8 @@ public record RecordSink(
     return new RecordSink(onRecord, isUnusable.or(foreign), onPassedOver, damage);
   }
 
-  /** Takes every record that is not damaged, for a reader of headers and stamps. */
-  RecordSink withTombstones() {
+  /** Takes every record that is not damaged, for a reader that judges them itself. */
+  public RecordSink withTombstones() {
     return new RecordSink(onRecord, record -> false, onPassedOver, damage);
   }
 
@@ -58,20 +54,5 @@ public record RecordSink(
     } else {
       onRecord.accept(record);
     }
-  }
-
-  /** Moves a consumer past the damage at which it has stopped, and gives what could be saved. */
-  List<ConsumerRecord<byte[], byte[]>> getPast(
-      KafkaSettings kafka,
-      org.apache.kafka.clients.consumer.Consumer<byte[], byte[]> consumer,
-      TopicPartition damaged) {
-    return switch (damage) {
-      case MEND_OR_FAIL -> new SoundCopies(kafka).mend(consumer, damaged);
-      case MEND_OR_PASS_OVER -> new SoundCopies(kafka, onPassedOver).mend(consumer, damaged);
-      case PASS_OVER -> {
-        DamagedBatches.passOver(consumer, damaged, onPassedOver);
-        yield List.of();
-      }
-    };
   }
 }

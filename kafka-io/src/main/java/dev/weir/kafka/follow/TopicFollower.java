@@ -1,7 +1,8 @@
 package dev.weir.kafka.follow;
 
+import static dev.weir.kafka.follow.TopicReader.partitionOf;
+import java.util.function.ObjLongConsumer;
 import dev.weir.kafka.BlockHeader;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.SharedClients;
@@ -18,18 +19,16 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.WakeupException;
 
 /**
- * Follows partitions of Weir's own topics for the whole process, with one consumer of committed
+ * Follows partitions of Weir's own topics for the whole process, with one {@link TopicReader} of committed
  * records and one thread for each {@link Lane}. Sinks run on that thread, and must not block; one
  * that may uses an {@link Inbox}. It waits for no single broker, so a frozen one holds up only its
  * own partitions.
@@ -116,7 +115,7 @@ public final class TopicFollower {
     void hold(boolean held) {
       if (isHeld != held) {
         isHeld = held;
-        follower.get().consumer.wakeup();
+        follower.get().reader.wake();
       }
     }
 
@@ -137,8 +136,7 @@ public final class TopicFollower {
 
   private static final long UNKNOWN = -1;
 
-  private final KafkaSettings kafka;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final TopicReader reader;
   private final Admin admin;
   private final Lane lane;
   private final List<Following> all = new CopyOnWriteArrayList<>();
@@ -147,9 +145,8 @@ public final class TopicFollower {
   private volatile boolean isStopped;
 
   private TopicFollower(KafkaSettings kafka, Lane lane) {
-    this.kafka = kafka;
     this.lane = lane;
-    consumer =
+    var consumer =
         kafka.consumer(
             Map.of(
                 "fetch.max.wait.ms",
@@ -160,6 +157,7 @@ public final class TopicFollower {
                 "none",
                 "max.poll.records",
                 lane.recordsPerPoll));
+    reader = new TopicReader(kafka, consumer, Duration.ofMinutes(1));
     admin = kafka.admin();
     Thread thread = new Thread(this::run, "weir-follow-" + lane.name().toLowerCase(Locale.ROOT));
     thread.setDaemon(true);
@@ -181,7 +179,7 @@ public final class TopicFollower {
     var lease = kafka.shared().lease(lane.kind);
     Following following = new Following(lease, partition, from, sink, onFatal);
     lease.get().all.add(following);
-    lease.get().consumer.wakeup();
+    lease.get().reader.wake();
     return following;
   }
 
@@ -203,7 +201,7 @@ public final class TopicFollower {
       all.forEach(each -> each.onFatal.accept(bug));
       throw bug;
     } finally {
-      KafkaSettings.closeNow(consumer);
+      reader.close();
       admin.close();
     }
   }
@@ -214,13 +212,13 @@ public final class TopicFollower {
     reading =
         all.stream().filter(this::isReady).collect(Collectors.groupingBy(each -> each.partition));
     if (!reading.keySet().equals(before.keySet())) {
-      consumer.assign(reading.keySet());
+      reader.keepOnly(reading.keySet());
     }
     reading.forEach(
         (partition, sinks) -> {
           if (!sinks.equals(before.get(partition))) {
-            consumer.seek(
-                partition, sinks.stream().mapToLong(each -> each.next).min().orElseThrow());
+            reader.readFrom(
+                partition, firstWanted(sinks));
           }
         });
   }
@@ -232,7 +230,7 @@ public final class TopicFollower {
     }
     if (following.next == UNKNOWN && following.search == null) {
       following.search = following.from.find(admin, following.partition);
-      following.search.whenComplete((offset, error) -> consumer.wakeup());
+      following.search.whenComplete((offset, error) -> reader.wake());
     }
     if (following.search != null && following.search.isDone()) {
       try {
@@ -251,7 +249,7 @@ public final class TopicFollower {
       return;
     }
     try {
-      consumer.poll(Duration.ofMillis(lane.waitMs)).forEach(this::deliver);
+      reader.step(this::deliver, this::getPast, Duration.ofMillis(lane.waitMs));
       if (lane == Lane.RESULTS) {
         reading.forEach(this::moveOn);
       }
@@ -268,49 +266,44 @@ public final class TopicFollower {
       all.stream()
           .filter(each -> e.unauthorizedTopics().contains(each.partition.topic()))
           .forEach(each -> each.setAside(e));
-    } catch (KafkaException e) {
-      getPast(DamagedBatches.blamedBy(e, consumer));
     }
   }
 
   /** Leaps over the rows that no sink wants, and tells the sinks how far they have come. */
   private void moveOn(TopicPartition partition, List<Following> sinks) {
-    try {
-      long position = consumer.position(partition, Duration.ZERO);
-      long wanted = sinks.stream().mapToLong(each -> each.next).min().orElseThrow();
+    reader.knownPosition(partition).ifPresent(position -> {
+      long wanted = firstWanted(sinks);
       if (wanted > position && wanted != Long.MAX_VALUE) {
-        consumer.seek(partition, wanted);
+        reader.readFrom(partition, wanted);
       }
       sinks.forEach(each -> each.reached = position);
-    } catch (TimeoutException beingCheckedWithANewLeader) {
-      // A later round sees to it.
-    }
+    });
+  }
+
+  private static long firstWanted(List<Following> sinks) {
+    return sinks.stream().mapToLong(each -> each.next).min().orElseThrow();
   }
 
   private void restart(TopicPartition partition, long offset) {
     reading.get(partition).forEach(each -> each.next = offset);
-    consumer.seek(partition, Math.max(0, offset));
+    reader.readFrom(partition, Math.max(0, offset));
   }
 
   /** The sinks of one partition are taken to agree on what its records are worth. */
-  private void getPast(TopicPartition damaged) {
+  private List<ConsumerRecord<byte[], byte[]>> getPast(TopicPartition damaged) {
     List<Following> sinks = reading.get(damaged);
+    ObjLongConsumer<TopicPartition> tellAll =
+        (partition, offset) -> sinks.forEach(each -> each.sink.onPassedOver().accept(partition, offset));
     try {
-      sinks
-          .get(0)
-          .sink
-          .whenPassedOver(
-              (partition, offset) ->
-                  sinks.forEach(each -> each.sink.onPassedOver().accept(partition, offset)))
-          .getPast(kafka, consumer, damaged)
-          .forEach(this::deliver);
+      return reader.getPast(damaged, sinks.get(0).sink.whenPassedOver(tellAll));
     } catch (KafkaException e) {
       sinks.forEach(each -> each.setAside(e));
+      return List.of();
     }
   }
 
   private void deliver(ConsumerRecord<byte[], byte[]> record) {
-    for (Following each : reading.get(new TopicPartition(record.topic(), record.partition()))) {
+    for (Following each : reading.get(partitionOf(record))) {
       if (record.offset() >= each.next) {
         each.next = record.offset() + 1 + rowsToLeapAfter(record);
         try {
@@ -336,8 +329,7 @@ public final class TopicFollower {
     if (rows < SHORTEST_LEAP) {
       return 0;
     }
-    var partition = new TopicPartition(record.topic(), record.partition());
-    return rows <= consumer.currentLag(partition).orElse(0) + lane.recordsPerPoll ? rows : 0;
+    return rows <= reader.knownLag(partitionOf(record)) + lane.recordsPerPoll ? rows : 0;
   }
 
   private static void pause(long millis) {
@@ -346,6 +338,6 @@ public final class TopicFollower {
 
   private void stop() {
     isStopped = true;
-    consumer.wakeup();
+    reader.wake();
   }
 }

@@ -1,6 +1,13 @@
 package dev.weir.kafka.follow;
 
-import dev.weir.kafka.DamagedBatches;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.apache.kafka.common.PartitionInfo;
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.Set;
+import java.util.HashMap;
+import dev.weir.kafka.follow.RecordSink.Damage;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.ThreadProgress;
 import java.time.Duration;
@@ -19,17 +26,24 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
- * Reads ranges of topics on the caller's thread, whole or a step at a time. Every method throws a
- * {@link KafkaException} if Kafka refuses, or makes no progress for the reader's patience. For one
- * thread.
+ * Reads topics' records on the caller's thread: a range at once, or onward a step at a time. It is
+ * the one class that takes records from Kafka's consumer. A {@link TopicFollower} steps one on a
+ * shared thread, and a writer that must know how far it has read steps its own.
+ *
+ * <p>Every method throws a {@link KafkaException} if Kafka refuses, or makes no progress for the
+ * reader's patience. For one thread.
  */
 public final class TopicReader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicReader.class);
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final KafkaSettings kafka;
   private final Consumer<byte[], byte[]> consumer;
   private final Duration patience;
+
+  /** For each partition that it steps through, the offset after the last record handed over. */
+  private final Map<TopicPartition, Long> handedTo = new HashMap<>();
 
   /** One that reads committed records. */
   public TopicReader(KafkaSettings kafka) {
@@ -59,6 +73,15 @@ public final class TopicReader implements AutoCloseable {
     return IntStream.range(0, consumer.partitionsFor(topic, patience).size())
         .mapToObj(number -> new TopicPartition(topic, number))
         .toList();
+  }
+
+  /** The leaders of a topic's partitions, as far as it knows them without asking. */
+  public List<PartitionInfo> knownLeaders(String topic) {
+    try {
+      return consumer.partitionsFor(topic, Duration.ZERO);
+    } catch (TimeoutException notKnownYet) {
+      return List.of();
+    }
   }
 
   public long start(TopicPartition partition) {
@@ -113,26 +136,112 @@ public final class TopicReader implements AutoCloseable {
       RecordSink sink,
       BooleanSupplier hasEnough) {
     begin(ends.keySet(), from);
+    java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> inRange =
+        record -> {
+          if (record.offset() < ends.get(partitionOf(record)) && !hasEnough.getAsBoolean()) {
+            sink.take(record);
+          }
+        };
+    repeatUntil(
+        ends,
+        hasEnough,
+        () -> {
+          long left = offsetsBefore(ends);
+          step(inRange, damaged -> getPast(damaged, sink), POLL);
+          if (offsetsBefore(ends) > left) {
+            throw new TimeoutException(ends.keySet() + " lost records while being read");
+          }
+          // Or else a busy partition's later records would crowd out the others'.
+          ends.forEach((partition, end) -> hold(partition, position(partition) >= end));
+        });
+  }
+
+  /** Says which partitions the next {@link #step} reads, and from where. */
+  public void begin(Collection<TopicPartition> partitions, ToLongFunction<TopicPartition> from) {
+    keepOnly(partitions);
+    consumer.resume(partitions);
+    partitions.forEach(partition -> readFrom(partition, from.applyAsLong(partition)));
+  }
+
+  /** Any of them that is new needs a {@link #readFrom}. */
+  void keepOnly(Collection<TopicPartition> partitions) {
+    handedTo.keySet().retainAll(Set.copyOf(partitions));
+    partitions.forEach(partition -> handedTo.putIfAbsent(partition, 0L));
+    consumer.assign(partitions);
+  }
+
+  /** Adds a partition to its steps, or moves in one. */
+  public void readFrom(TopicPartition partition, long offset) {
+    if (handedTo.put(partition, offset) == null) {
+      consumer.assign(handedTo.keySet());
+    }
+    consumer.seek(partition, offset);
+  }
+
+  /** Steps leave a partition out while it is held. */
+  public void hold(TopicPartition partition, boolean isHeld) {
+    if (isHeld) {
+      consumer.pause(List.of(partition));
+    } else {
+      consumer.resume(List.of(partition));
+    }
+  }
+
+  /**
+   * Closes this reader, and has a fresh one go on after its last record, with nothing held. A
+   * leader that was deposed without knowing it goes on answering fetches with nothing new, so this
+   * one would never leave it.
+   */
+  public TopicReader replaceWith(TopicReader fresh) {
+    close();
+    fresh.begin(handedTo.keySet(), handedTo::get);
+    return fresh;
+  }
+
+  /**
+   * Hands over the next few records. If there are none, it waits up to so long.
+   *
+   * @return the bytes of their values, and at least 1 for each
+   */
+  public long step(RecordSink sink, Duration wait) {
+    return step(sink::take, damaged -> getPast(damaged, sink), wait);
+  }
+
+  /** The same, for partitions that differ in how they {@link #getPast} damage. */
+  long step(
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> each,
+      Function<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> atDamage,
+      Duration wait) {
+    Iterable<ConsumerRecord<byte[], byte[]>> records;
+    try {
+      records = consumer.poll(wait);
+    } catch (KafkaException e) {
+      records = atDamage.apply(blamedBy(e));
+    }
+    long bytes = 0;
+    for (var record : records) {
+      bytes += Math.max(1, record.serializedValueSize());
+      handedTo.replace(partitionOf(record), record.offset() + 1);
+      each.accept(record);
+    }
+    return bytes;
+  }
+
+  /** Steps until it has passed all before an offset. The sink may get later records too. */
+  public void stepTo(TopicPartition partition, long offset, RecordSink sink) {
+    repeatUntil(Map.of(partition, offset), () -> false, () -> step(sink, POLL));
+  }
+
+  private void repeatUntil(
+      Map<TopicPartition, Long> ends, BooleanSupplier hasEnough, Runnable step) {
     long progressNs = System.nanoTime();
     for (long left = offsetsBefore(ends); left > 0 && !hasEnough.getAsBoolean(); ) {
-      for (var record : poll(sink, POLL)) {
-        if (record.offset() < ends.get(new TopicPartition(record.topic(), record.partition()))
-            && !hasEnough.getAsBoolean()) {
-          sink.take(record);
-        }
-      }
-      // Or else a busy partition's later records would crowd out the others'.
-      consumer.pause(
-          ends.keySet().stream()
-              .filter(each -> consumer.position(each, patience) >= ends.get(each))
-              .toList());
+      step.run();
       long before = left;
       left = offsetsBefore(ends);
       if (left < before) {
         progressNs = System.nanoTime();
         ThreadProgress.note();
-      } else if (left > before) {
-        throw new TimeoutException(ends.keySet() + " lost records while being read");
       } else if (System.nanoTime() - progressNs > patience.toNanos()) {
         throw new TimeoutException(
             "Cannot read up to %s. Is a broker down? After a power cut, start a node first."
@@ -141,16 +250,23 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
-  /** Says where the next {@link #step} begins. */
-  public void begin(Collection<TopicPartition> partitions, ToLongFunction<TopicPartition> from) {
-    consumer.assign(partitions);
-    consumer.resume(partitions);
-    partitions.forEach(partition -> consumer.seek(partition, from.applyAsLong(partition)));
+  /** Its steps have passed all before this offset, markers and aborted records included. */
+  public long position(TopicPartition partition) {
+    return consumer.position(partition, patience);
   }
 
-  /** Hands over the next few records. If there are none, it waits up to so long. */
-  public void step(RecordSink sink, Duration wait) {
-    poll(sink, wait).forEach(sink::take);
+  /** The same without waiting. Empty while it is being checked with a new leader. */
+  public OptionalLong knownPosition(TopicPartition partition) {
+    try {
+      return OptionalLong.of(consumer.position(partition, Duration.ZERO));
+    } catch (TimeoutException notCheckedYet) {
+      return OptionalLong.empty();
+    }
+  }
+
+  /** How many offsets are known to follow its position. */
+  long knownLag(TopicPartition partition) {
+    return consumer.currentLag(partition).orElse(0);
   }
 
   /** Whether its steps have passed all that is before these offsets. */
@@ -160,16 +276,56 @@ public final class TopicReader implements AutoCloseable {
 
   private long offsetsBefore(Map<TopicPartition, Long> ends) {
     return ends.keySet().stream()
-        .mapToLong(each -> Math.max(0, ends.get(each) - consumer.position(each, patience)))
+        .mapToLong(each -> Math.max(0, ends.get(each) - position(each)))
         .sum();
   }
 
-  private Iterable<ConsumerRecord<byte[], byte[]>> poll(RecordSink sink, Duration wait) {
-    try {
-      return consumer.poll(wait);
-    } catch (KafkaException e) {
-      return sink.getPast(kafka, consumer, DamagedBatches.blamedBy(e, consumer));
+  /**
+   * The partition whose damage a poll has failed on. Any other failure is thrown again. The
+   * consumer has no class for this exception, and names the partition only in its text.
+   */
+  private TopicPartition blamedBy(KafkaException e) {
+    String text = String.valueOf(e.getMessage());
+    return consumer.assignment().stream()
+        .filter(each -> text.contains(" from " + each + ". If needed, please seek past the record"))
+        .findAny()
+        .orElseThrow(() -> e);
+  }
+
+  /**
+   * Moves past a damaged batch, at which Kafka's consumer would stop for ever, and gives what could
+   * be saved. Such a batch cannot say how long it is, so with no copy each call skips one offset.
+   */
+  List<ConsumerRecord<byte[], byte[]>> getPast(TopicPartition damaged, RecordSink sink) {
+    long offset = position(damaged);
+    if (sink.damage() == Damage.PASS_OVER) {
+      LOG.warn("The record at offset {} of {} is damaged, and is passed over", offset, damaged);
+    } else {
+      Optional<SoundCopy> copy = SoundCopy.find(kafka, damaged, offset);
+      if (copy.isPresent()) {
+        LOG.warn(
+            "Offset {} of {} is damaged on its leader, and is read from a replica", offset, damaged);
+        consumer.seek(damaged, copy.get().nextOffset());
+        return copy.get().records();
+      } else if (sink.damage() == Damage.MEND_OR_FAIL) {
+        throw new KafkaException(
+            "Offset %d of %s is damaged on every replica, and cannot be done without. Restore that partition from a backup."
+                .formatted(offset, damaged));
+      }
+      LOG.error("Offset {} of {} is damaged on every replica, and is passed over", offset, damaged);
     }
+    readFrom(damaged, offset + 1);
+    sink.onPassedOver().accept(damaged, offset);
+    return List.of();
+  }
+
+  public static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
+    return new TopicPartition(record.topic(), record.partition());
+  }
+
+  /** Makes the present or next wait throw a {@code WakeupException}. For any thread. */
+  void wake() {
+    consumer.wakeup();
   }
 
   @Override

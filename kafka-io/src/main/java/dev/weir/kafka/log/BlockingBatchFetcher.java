@@ -2,22 +2,15 @@ package dev.weir.kafka.log;
 
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
-import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -33,7 +26,6 @@ public final class BlockingBatchFetcher implements AutoCloseable {
 
   private final BrokerClient brokers;
   private final Fetcher fetcher;
-  private final boolean skipsDamage;
   private long position;
   private boolean asking;
   private boolean atEnd;
@@ -45,24 +37,18 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private double offsetsSeen = 1;
 
   public BlockingBatchFetcher(KafkaSettings kafka, InputPartitions input) {
-    this(new BrokerClient(kafka, input), Fetcher::new, false);
+    this(new BrokerClient(kafka, input), Fetcher::new);
   }
 
   private BlockingBatchFetcher(
-      BrokerClient brokers, Function<BrokerClient, Fetcher> fetching, boolean skipsDamage) {
+      BrokerClient brokers, Function<BrokerClient, Fetcher> fetching) {
     this.brokers = brokers;
-    this.skipsDamage = skipsDamage;
     fetcher = fetching.apply(brokers);
-  }
-
-  /** See {@link Fetcher#ofOwnTopic}. It passes over damaged batches, as a gateway does. */
-  public static BlockingBatchFetcher ofOwnTopic(KafkaSettings kafka, String topic) {
-    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), Fetcher::ofOwnTopic, true);
   }
 
   /** It also gives the events of transactions that are open or aborted. */
   public static BlockingBatchFetcher ofUncommitted(KafkaSettings kafka, InputPartitions input) {
-    return new BlockingBatchFetcher(new BrokerClient(kafka, input), Fetcher::ofUncommitted, false);
+    return new BlockingBatchFetcher(new BrokerClient(kafka, input), Fetcher::ofUncommitted);
   }
 
   /**
@@ -103,38 +89,6 @@ public final class BlockingBatchFetcher implements AutoCloseable {
       }
     }
     return position;
-  }
-
-  /** A partition's end, from its leader. It looks out for a new one while it waits. */
-  public long end(int partition, IsolationLevel level, Duration patience) {
-    var offsets =
-        level == IsolationLevel.READ_COMMITTED
-            ? new OffsetRequests(brokers)
-            : OffsetRequests.ofUncommitted(brokers);
-    Map<Integer, Long> ends = new HashMap<>();
-    Set<Node> asked = new HashSet<>();
-    for (long beganNs = System.nanoTime(); ends.isEmpty(); brokers.poll(50)) {
-      if (Thread.currentThread().isInterrupted() || hasRunOut(patience, beganNs)) {
-        throw new TimeoutException("Cannot find the end of " + brokers.partitions().at(partition));
-      }
-      brokers
-          .leaderOf(partition)
-          .ifPresent(
-              leader -> {
-                brokers.doubt(leader.node());
-                if (asked.add(leader.node())) {
-                  offsets.ends(
-                      leader.node(),
-                      List.of(new Question(partition, leader.epoch(), 0)),
-                      found -> {
-                        asked.remove(leader.node());
-                        ends.putAll(found);
-                      });
-                }
-              });
-    }
-    hasBeenAnswered = true;
-    return ends.get(partition);
   }
 
   private boolean hasRunOut(Duration patience, long sinceNs) {
@@ -179,9 +133,6 @@ public final class BlockingBatchFetcher implements AutoCloseable {
             }
             bytesSeen += batch.bytes();
             offsetsSeen += (double) (batch.nextOffset() - batch.baseOffset());
-          }
-          if (skipsDamage && fetched != null && fetched.endsInCorruption() && position < to) {
-            position = fetched.resumeOffset(position);
           }
         });
   }

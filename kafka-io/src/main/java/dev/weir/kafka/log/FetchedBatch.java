@@ -189,7 +189,7 @@ public final class FetchedBatch implements EventBatch {
   }
 
   /** Its records as a consumer of committed ones would give them. They outlive the batch. */
-  List<ConsumerRecord<byte[], byte[]>> records(TopicPartition in) {
+  public List<ConsumerRecord<byte[], byte[]>> records(TopicPartition in) {
     List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
     if (visible) {
       header.forEach(each -> all.add(copyOf(each, in)));

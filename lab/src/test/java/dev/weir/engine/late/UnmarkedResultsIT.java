@@ -1,11 +1,11 @@
 package dev.weir.engine.late;
 
+import dev.weir.kafka.follow.TopicTailer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.lab.e2e.SharedKafka;
 import java.time.Duration;
 import java.util.List;
@@ -29,17 +29,17 @@ class UnmarkedResultsIT {
     }
     var results = new UnmarkedResults();
     try (var writer = kafka.patient().producer(Map.of("transactional.id", TOPIC));
-        var log = BlockingBatchFetcher.ofOwnTopic(kafka, TOPIC)) {
+        var log = new TopicTailer(kafka, TOPIC, new long[1], (batch, any) -> results.take(batch))) {
       byte[] value = "{\"kind\":\"receipt\"}".getBytes(UTF_8);
       writer.initTransactions();
       writer.beginTransaction();
       writer.send(RecordKind.RECEIPT.mark(new ProducerRecord<>(TOPIC, value), 0)).get();
 
-      log.read(0, 0, 1, PATIENCE, results::take);
+      log.read(0, 0, 1, PATIENCE);
       assertThat(results.resumeOffset()).isZero();
 
       writer.abortTransaction();
-      log.read(0, 1, 2, PATIENCE, results::take);
+      log.read(0, 1, 2, PATIENCE);
       assertThat(results.resumeOffset()).isEqualTo(Long.MAX_VALUE);
     }
   }

@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.follow.TopicTailer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 

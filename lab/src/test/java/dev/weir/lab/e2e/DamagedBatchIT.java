@@ -1,5 +1,6 @@
 package dev.weir.lab.e2e;
 
+import dev.weir.kafka.follow.TopicTailer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +14,10 @@ import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.result.LateMark;
-import dev.weir.gateway.log.TailedOffsets;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -70,10 +69,8 @@ class DamagedBatchIT {
               "30000 row",
               "30000 window");
 
-      assertThat(offsetsThatAMarkerReads(kafka)).containsExactly(1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L);
-
-      assertThat(TailedOffsets.upTo(kafka.settings(), TOPICS.results(), 10))
-          .as("what a gateway reads")
+      assertThat(tailedOffsets(kafka))
+          .as("what a gateway or a late marker reads")
           .containsExactly(0L, 1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L);
 
       // As a power cut might, this leaves the group's offsets behind the damaged rows.
@@ -142,10 +139,10 @@ class DamagedBatchIT {
     }
   }
 
-  private static List<Long> offsetsThatAMarkerReads(LocalKafka kafka) {
+  private static List<Long> tailedOffsets(LocalKafka kafka) {
     List<Long> offsets = new ArrayList<>();
-    try (var log = BlockingBatchFetcher.ofOwnTopic(kafka.settings(), TOPICS.results())) {
-      log.read(0, 0, 10, Site.PATIENCE, batch -> offsets.add(batch.baseOffset()));
+    try (var log = new TopicTailer(kafka.settings(), TOPICS.results(), new long[1], (batch, any) -> offsets.add(batch.baseOffset()))) {
+      log.read(0, 0, 10, Site.PATIENCE);
     }
     return offsets;
   }

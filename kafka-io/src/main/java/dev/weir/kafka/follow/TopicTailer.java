@@ -1,5 +1,10 @@
-package dev.weir.gateway.log;
+package dev.weir.kafka.follow;
 
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.IsolationLevel;
+import java.util.stream.Stream;
+import java.time.Duration;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Question;
@@ -23,15 +28,22 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 
 /**
- * Reads a topic onward from given offsets. It uses the engine's fetcher because {@code
- * KafkaConsumer} hides two things that a gateway needs: commit markers, whose timestamps say when a
- * result became visible, and whether a quiet broker is idle or gone. It hands over a transaction's
- * batches before their marker, so that they are parsed while Kafka commits them. For one thread.
+ * Reads a topic's batches onward from given offsets, for all that Kafka's consumer hides from a
+ * {@link TopicReader}:
+ *
+ * <ul>
+ *   <li>commit markers, whose timestamps say when a result became visible;
+ *   <li>a transaction's batches before their marker, so that they are parsed while Kafka commits;
+ *   <li>whether a quiet broker is idle or deposed;
+ *   <li>other replicas' copies of a damaged batch.
+ * </ul>
+ *
+ * <p>For one thread.
  */
-final class TopicTailer implements AutoCloseable {
+public final class TopicTailer implements AutoCloseable {
 
   /** How long an idle broker holds a fetch. New records end the wait at once. */
-  static final int WAIT_MS = 500;
+  public static final int WAIT_MS = 500;
 
   private static final long BACKOFF_MS = 50;
 
@@ -54,6 +66,8 @@ final class TopicTailer implements AutoCloseable {
 
   private final BrokerClient brokers;
   private final Fetcher fetcher;
+  private final EndLookup endLookup;
+  private final boolean isThorough;
   private final ObjIntConsumer<FetchedBatch> onBatch;
   private final long[] positions;
   private final LastEpochs epochs;
@@ -69,25 +83,46 @@ final class TopicTailer implements AutoCloseable {
   private final Map<Integer, Long> exhaustedMs = new HashMap<>();
 
   private long firstLeaderMs;
+  private long fetchesEnded;
   private long retryMs;
   private long doubtedMs;
 
   /** Advances {@code positions}, one for each partition, in place. */
-  TopicTailer(
+  public TopicTailer(
       KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<FetchedBatch> onBatch) {
     this(kafka, topic, positions, new LastEpochs(), onBatch);
   }
 
   /** For positions that outlive it, as their epochs then must. */
-  TopicTailer(
+  public TopicTailer(
       KafkaSettings kafka,
       String topic,
       long[] positions,
       LastEpochs epochs,
       ObjIntConsumer<FetchedBatch> onBatch) {
+    this(new BrokerClient(kafka, topic), false, positions, epochs, onBatch);
+  }
+
+  /**
+   * One that reads only what is committed, and passes over a damaged batch only once every replica
+   * has shown it damaged, however long that takes.
+   */
+  static TopicTailer thorough(
+      KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<FetchedBatch> onBatch) {
+    return new TopicTailer(new BrokerClient(kafka, topic), true, positions, new LastEpochs(), onBatch);
+  }
+
+  private TopicTailer(
+      BrokerClient brokers,
+      boolean isThorough,
+      long[] positions,
+      LastEpochs epochs,
+      ObjIntConsumer<FetchedBatch> onBatch) {
     this.epochs = epochs;
-    this.brokers = new BrokerClient(kafka, topic);
-    this.fetcher = Fetcher.ofOwnTopic(brokers);
+    this.brokers = brokers;
+    this.isThorough = isThorough;
+    this.fetcher = isThorough ? new Fetcher(brokers) : Fetcher.ofOwnTopic(brokers);
+    this.endLookup = new EndLookup(brokers);
     this.onBatch = onBatch;
     this.positions = positions;
     this.ends = new PartitionEnd[positions.length];
@@ -95,12 +130,12 @@ final class TopicTailer implements AutoCloseable {
   }
 
   /** Above 0, and steady whatever is done to this machine's clock. */
-  static long nowMs() {
+  public static long nowMs() {
     return 1 + (System.nanoTime() - ORIGIN_NS) / 1_000_000;
   }
 
   /** Asks for more of the wanted partitions, and hands over whatever arrives within a time. */
-  void poll(IntPredicate wanted, long timeoutMs) {
+  public void poll(IntPredicate wanted, long timeoutMs) {
     long nowMs = nowMs();
     if (nowMs < retryMs) {
       brokers.poll(Math.min(timeoutMs, BACKOFF_MS));
@@ -126,22 +161,58 @@ final class TopicTailer implements AutoCloseable {
     brokers.poll(timeoutMs);
   }
 
+  /**
+   * Polls one partition from an offset until it has passed another, and gives where it then is.
+   *
+   * @param patience how long to go on without progress. An answer that is on its way is waited for.
+   */
+  public long read(int partition, long from, long to, Duration patience) {
+    positions[partition] = from;
+    for (long progressMs = nowMs(); positions[partition] < to; ) {
+      long position = positions[partition];
+      long ended = fetchesEnded;
+      poll(each -> each == partition, BACKOFF_MS);
+      long waitedMs = nowMs() - Math.max(progressMs, firstLeaderMs + CONFIRMATION_MS);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptException("Interrupted while reading " + brokers.partitions().at(partition));
+      } else if (positions[partition] > position) {
+        progressMs = nowMs();
+      } else if (waitedMs > patience.toMillis() && (asking.isEmpty() || fetchesEnded > ended)) {
+        String why = damages.containsKey(partition) ? "is damaged, and a replica that may have it does not answer" : "cannot be read";
+        throw new TimeoutException("Offset %d of %s %s.".formatted(position, brokers.partitions().at(partition), why));
+      }
+    }
+    return positions[partition];
+  }
+
+  /** Waits for a partition's end, from its leader. */
+  public long end(int partition, IsolationLevel level, Duration patience) {
+    return endLookup.await(partition, level, patience);
+  }
+
   /** Whom to ask: the leader, or at a damaged batch the replicas that may have a sound copy. */
   private List<Node> sourcesOf(int partition, BrokerClient.Leader leader, long nowMs) {
     Damage damage = damages.get(partition);
     if (damage != null && damage.offset() == positions[partition]) {
       List<Node> others =
-          leader.inSync().stream()
-              .filter(replica -> !replica.isEmpty() && !damage.replicas().contains(replica))
-              .toList();
-      if (!others.isEmpty() && nowMs - damage.foundMs() < COPY_PATIENCE_MS) {
-        return others;
+          holdersOf(partition, leader).filter(replica -> !damage.replicas().contains(replica)).toList();
+      if (!others.isEmpty() && (isThorough || nowMs - damage.foundMs() < COPY_PATIENCE_MS)) {
+        return others.stream().filter(replica -> !replica.isEmpty()).toList();
       }
       // A result that loses rows is left out, and counts as missing.
       positions[partition] = damage.resumeOffset();
     }
     damages.remove(partition);
     return List.of(leader.node());
+  }
+
+  /** The replicas that are waited for. One that is down is an empty node. */
+  private Stream<Node> holdersOf(int partition, BrokerClient.Leader leader) {
+    return isThorough
+        ? brokers.partitionsOf(brokers.partitions().at(partition).topic()).stream()
+            .filter(info -> info.partition() == partition)
+            .flatMap(info -> Arrays.stream(info.replicas()))
+        : leader.inSync().stream().filter(replica -> !replica.isEmpty());
   }
 
   /**
@@ -158,7 +229,7 @@ final class TopicTailer implements AutoCloseable {
    * is cut off from its cluster goes on answering with no new records, so it is not believed on its
    * own word.
    */
-  long confirmEnds() {
+  public long confirmEnds() {
     long nowMs = nowMs();
     long oldestMs = nowMs;
     for (int partition = 0; partition < positions.length; partition++) {
@@ -190,6 +261,7 @@ final class TopicTailer implements AutoCloseable {
           WAIT_MS,
           answers -> {
             asking.remove(broker);
+            fetchesEnded++;
             wants.forEach(want -> take(broker, want, answers.get(want.partition()), nowMs));
           });
     }
@@ -242,7 +314,7 @@ final class TopicTailer implements AutoCloseable {
    * The last time at which a partition's true leader had nothing that has not been handed over, not
    * even a record that awaits its replicas; 0 at first. Each call asks again.
    */
-  long exhaustedAsOfMs(int partition) {
+  public long exhaustedAsOfMs(int partition) {
     Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
     if (leader.isPresent() && askingLogEnds.add(partition)) {
       long vouchedMs = confirm(leader.get(), nowMs());
@@ -261,12 +333,12 @@ final class TopicTailer implements AutoCloseable {
   }
 
   /** Everything that was committed before this {@link #nowMs} has been handed over; 0 at first. */
-  long completeAsOfMs() {
+  public long completeAsOfMs() {
     return Arrays.stream(ends).mapToLong(PartitionEnd::reachedMs).min().orElseThrow();
   }
 
   /** The same for one partition. */
-  long completeAsOfMs(int partition) {
+  public long completeAsOfMs(int partition) {
     return ends[partition].reachedMs();
   }
 

@@ -1,4 +1,4 @@
-package dev.weir.gateway.log;
+package dev.weir.kafka.follow;
 
 /**
  * When a partition was last read to its end, and under which leader. A deposed leader goes on

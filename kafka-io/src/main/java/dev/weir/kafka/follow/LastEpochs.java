@@ -1,4 +1,4 @@
-package dev.weir.gateway.log;
+package dev.weir.kafka.follow;
 
 import dev.weir.kafka.log.FetchedBatch;
 import java.util.HashMap;
@@ -9,7 +9,7 @@ import java.util.Optional;
  * The leader epoch of the last batch that was read from each partition. By that a broker can tell
  * that the batch is gone, even if the log has grown past it again. For one thread.
  */
-final class LastEpochs {
+public final class LastEpochs {
   private record Tip(long nextOffset, int epoch) {}
 
   private final Map<Integer, Tip> tips = new HashMap<>();

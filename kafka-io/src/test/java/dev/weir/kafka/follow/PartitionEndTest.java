@@ -1,4 +1,4 @@
-package dev.weir.gateway.log;
+package dev.weir.kafka.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
