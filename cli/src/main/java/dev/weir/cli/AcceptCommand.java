@@ -23,7 +23,10 @@ import picocli.CommandLine.Option;
     name = "accept",
     description =
         "Take the log as it is for a time in doubt, so that it is recounted and can be billed.",
-    sortOptions = false)
+    sortOptions = false,
+    footer =
+        "It needs no node. Each doubt is accepted whole, and it exits 0 even if there is "
+            + "none.")
 final class AcceptCommand implements Callable<Integer> {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);

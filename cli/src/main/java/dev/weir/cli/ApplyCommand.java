@@ -26,7 +26,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "apply",
-    description = "Change a running job from a window boundary on, without restarting its nodes.")
+    description = "Change a running job from a window boundary on, without restarting its nodes.",
+    footer =
+        "Give one of --job, --back-to, --raise-format and --list. A new file is tried on "
+            + "recent events, and refused if a query would leave out over 1%% more of them than"
+            + " it does now.")
 final class ApplyCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();

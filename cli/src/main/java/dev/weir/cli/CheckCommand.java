@@ -17,7 +17,12 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "check",
-    description = "Check a job file, and say how each measure will be sampled and bounded.")
+    description = "Check a job file, and say how each measure will be sampled and bounded.",
+    footer =
+        "It needs no broker. With --bootstrap it also tries about 2,000 recent events, "
+            + "and prints each field's share of invalid, absent and late values. It then exits "
+            + "1 if a query would leave out over 1%%, a field is never found, or the topic is "
+            + "empty. If producers stamp the topic, their own delay is not seen.")
 final class CheckCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;

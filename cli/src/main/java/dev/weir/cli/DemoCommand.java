@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = "Start Kafka, Weir and a load with a burst, all on this machine.",
-    sortOptions = false)
+    sortOptions = false,
+    footer =
+        "Each is its own process, on free ports. It keeps about 2 GiB of input under "
+            + ".weir/, and leaves no process or file behind, however it is stopped.")
 final class DemoCommand implements Callable<Integer> {
 
   @Option(
@@ -24,6 +27,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Option(
       names = "--scale",
+      paramLabel = "N",
       description = "The share of the reference load. Default: ${DEFAULT-VALUE}.")
   private double scale = 0.005;
 

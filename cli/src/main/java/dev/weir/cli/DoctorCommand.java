@@ -33,7 +33,8 @@ import picocli.CommandLine.Option;
     name = "doctor",
     description =
         "Name dead brokers, the cluster's limits, and the settings that cost time or safety. Exits 1 if Weir cannot run.",
-    sortOptions = false)
+    sortOptions = false,
+    footer = "It finds caps on the job's topics by dry runs that create nothing.")
 final class DoctorCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafkaOptions;

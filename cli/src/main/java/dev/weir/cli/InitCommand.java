@@ -23,7 +23,12 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "init",
-    description = "Read a topic's latest events, and print a job file that runs on them.")
+    description = "Read a topic's latest events, and print a job file that runs on them.",
+    footer =
+        "The job counts events by a member with few values, and adds up those that look "
+            + "like amounts. Comments list the other members and headers. If the topic's "
+            + "settings must change first, it still prints the job, names the command, and "
+            + "exits 1.")
 final class InitCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();

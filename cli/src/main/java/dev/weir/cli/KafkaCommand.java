@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "kafka",
     description = "Run Apache Kafka in the foreground, for trying things out.",
-    sortOptions = false)
+    sortOptions = false,
+    footer =
+        "It has no authentication. Without --stock, failures are noticed quickly, topics "
+            + "are not created on first use, and 2 GiB of each partition is kept.")
 final class KafkaCommand implements Callable<Integer> {
 
   @Option(

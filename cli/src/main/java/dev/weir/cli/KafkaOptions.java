@@ -18,7 +18,7 @@ public final class KafkaOptions {
       names = "--bootstrap",
       required = true,
       paramLabel = "HOST:PORT",
-      description = "One or more Kafka brokers, separated by commas.")
+      description = "One or more brokers of Kafka 3.9 or 4.x, separated by commas.")
   private String bootstrap;
 
   @Option(

@@ -6,7 +6,10 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "recount",
-    description = "Compute past windows exactly from the log, and print their totals as CSV.")
+    description = "Compute past windows exactly from the log, and print their totals as CSV.",
+    footer =
+        "It waits for a window that is still open. If it cannot be exact it prints no "
+            + "totals, says why, and exits 1.")
 final class RecountCommand implements Callable<Integer> {
 
   @Mixin private BillOptions options = new BillOptions();

@@ -20,7 +20,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "remove",
     description = "Delete a stopped job's own topics and groups, results included. It asks first.",
-    sortOptions = false)
+    sortOptions = false,
+    footer =
+        "It refuses while a node runs. It keeps the input, the topics of tables and "
+            + "exports, and any that another job has or reads. If it fails half-way, run it "
+            + "again.")
 final class RemoveCommand implements Callable<Integer> {
 
   @Mixin private KafkaOptions kafkaOptions;

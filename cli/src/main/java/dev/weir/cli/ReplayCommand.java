@@ -27,7 +27,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "replay",
-    description = "Make past results again from the input log and the recorded decisions.")
+    description = "Make past results again from the input log and the recorded decisions.",
+    footer =
+        "The same records come out, digit for digit. It names each window whose decisions"
+            + " have expired, whose input is gone or changed, or whose bounds another build "
+            + "computed in another way, and then exits 1.")
 final class ReplayCommand implements Callable<Integer>, Replay.Listener {
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();

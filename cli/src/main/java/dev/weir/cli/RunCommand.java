@@ -30,7 +30,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "run", description = "Run one node, in the foreground. Start more to scale out.")
+@Command(
+    name = "run",
+    description = "Run one node, in the foreground. Start more to scale out.",
+    footer =
+        "It creates its own topics, with up to three replicas, and waits for the input topic. A new"
+            + " job that had to wait begins with its first event. From earliest, one in event time"
+            + " begins its lateness before that event.")
 final class RunCommand implements Callable<Integer> {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);

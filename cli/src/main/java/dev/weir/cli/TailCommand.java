@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "tail",
     description = "Follow a job's results: a line for each window, or for each row.",
-    sortOptions = false)
+    sortOptions = false,
+    footer = "A delay is from the window's end, so it includes any lateness.")
 final class TailCommand implements Runnable {
 
   @Mixin private KafkaOptions kafkaOptions;

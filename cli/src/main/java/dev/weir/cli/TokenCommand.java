@@ -19,7 +19,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Makes tokens for those who have no identity provider to do it. */
-@Command(name = "token", description = "Print a bearer token for a gateway.")
+@Command(
+    name = "token",
+    description = "Print a bearer token for a gateway.",
+    footer = "A gateway refuses one that lasts longer than its --jwt-max-hours.")
 final class TokenCommand implements Runnable {
 
   @Spec private CommandSpec spec;

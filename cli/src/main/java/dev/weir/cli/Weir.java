@@ -50,6 +50,7 @@ public final class Weir {
         simulate    Run the engine's logic under seeded faults, without Kafka.
         faults      Run a real cluster under seeded faults, and check every promise.
         bench       Measure accuracy and cost.
+        reference   Write docs/reference again from the code.
       """;
 
   Weir() {}

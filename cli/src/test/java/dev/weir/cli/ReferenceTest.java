@@ -9,25 +9,9 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import picocli.CommandLine;
 
 /** Keeps the documents in step with the commands. */
 class ReferenceTest {
-
-  @Test
-  void everyCommandHasASectionWhoseFlagsAllExist() throws IOException {
-    String reference = read("docs/reference.md");
-    new CommandLine(new Weir())
-        .getSubcommands()
-        .forEach(
-            (name, command) -> {
-              List<String> section = find("(?s)### " + name + "\n(.*?)\n#", reference);
-              assertThat(section).as(name).hasSize(1);
-              assertThat(find("(--[a-z-]*[a-z])", section.get(0)))
-                  .as(name)
-                  .isSubsetOf(command.getCommandSpec().optionsMap().keySet());
-            });
-  }
 
   @Test
   void everyCommandLineInTheOperatorsGuideParses() throws IOException {

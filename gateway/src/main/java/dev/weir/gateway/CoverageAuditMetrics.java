@@ -3,6 +3,7 @@ package dev.weir.gateway;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.engine.Metric;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CoverageAudit.Score;
 import dev.weir.gateway.store.CoverageAudit.Slice;
@@ -12,7 +13,6 @@ import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,13 +33,13 @@ final class CoverageAuditMetrics {
 
   private static final Map<String, Long> RANGES_MS = Map.of("1h", 3_600_000L, "24h", 86_400_000L);
 
-  private record Figure(String name, String help, Function<Score, Double> value) {}
+  private record Figure(Metric byBasis, Metric byMeasure, Function<Score, Double> value) {}
 
   private static final List<Figure> FIGURES =
       List.of(
-          new Figure("checked", "Bounds compared with a recount", Score::checked),
-          new Figure("held", "Those that held", Score::held),
-          new Figure("alarm", "1 if more missed than chance allows", s -> s.alarm() ? 1.0 : 0.0));
+          new Figure(Metric.AUDIT_CHECKED, Metric.AUDIT_MEASURE_CHECKED, Score::checked),
+          new Figure(Metric.AUDIT_HELD, Metric.AUDIT_MEASURE_HELD, Score::held),
+          new Figure(Metric.AUDIT_ALARM, Metric.AUDIT_MEASURE_ALARM, s -> s.alarm() ? 1.0 : 0.0));
 
   private record Scope(String query, long rangeMs) {}
 
@@ -92,8 +92,10 @@ final class CoverageAuditMetrics {
 
   private void bindBases(Scope scope, String range) {
     for (Basis basis : CoverageAudit.BASES) {
-      Tags tags = Tags.of("query", scope.query, "range", range, "basis", tag(basis));
-      bind("weir.audit.", tags, () -> audit(scope).map(a -> a.byBasis().get(basis)));
+      bind(
+          Figure::byBasis,
+          List.of(scope.query, range, tag(basis)),
+          () -> audit(scope).map(a -> a.byBasis().get(basis)));
     }
   }
 
@@ -105,9 +107,8 @@ final class CoverageAuditMetrics {
     for (ResultColumn measure : query.columns()) {
       for (Slice slice : Slice.values()) {
         bind(
-            "weir.audit.measure.",
-            Tags.of("query", scope.query, "range", range)
-                .and("measure", measure.name(), "slice", tag(slice)),
+            Figure::byMeasure,
+            List.of(scope.query, range, measure.name(), tag(slice)),
             () ->
                 audit(scope)
                     .map(part)
@@ -126,14 +127,11 @@ final class CoverageAuditMetrics {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private void bind(String prefix, Tags tags, Supplier<Optional<Score>> score) {
+  private void bind(
+      Function<Figure, Metric> metric, List<String> labels, Supplier<Optional<Score>> score) {
     for (Figure figure : FIGURES) {
-      Gauge gauge =
-          Gauge.builder(
-                  prefix + figure.name, () -> score.get().map(figure.value).orElse(Double.NaN))
-              .description(figure.help)
-              .tags(tags)
-              .register(meters);
+      Supplier<Number> value = () -> score.get().map(figure.value).orElse(Double.NaN);
+      Gauge gauge = metric.apply(figure).gauge(meters, value, labels.toArray(String[]::new));
       wanted.add(gauge.getId());
     }
   }

@@ -6,6 +6,7 @@ import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.Metric;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.InputProbeConfig;
@@ -19,7 +20,6 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.StoreRoom;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.kafka.KafkaSettings;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetAddress;
 import java.net.URI;
@@ -168,16 +168,13 @@ public final class Gateway implements AutoCloseable {
   void serve(ApiDataSource source, Duration patience) {
     router.serve(source, patience);
     ResultStore store = source.store();
-    Gauge.builder("weir.gateway.history.bytes", store::bytes).register(meters);
-    Gauge.builder("weir.gateway.disk.bytes", disk::fileBytes).register(meters);
-    Gauge.builder("weir.gateway.rebuilding", () -> store.rebuilding() ? 1 : 0).register(meters);
-    Gauge.builder("weir.gateway.ready", () -> store.ready() ? 1 : 0)
-        .description("1 once the gateway can total the whole of the last day")
-        .register(meters);
+    Metric.GATEWAY_HISTORY_BYTES.gauge(meters, store::bytes);
+    Metric.GATEWAY_DISK_BYTES.gauge(meters, disk::fileBytes);
+    Metric.GATEWAY_REBUILDING.gauge(meters, () -> store.rebuilding() ? 1 : 0);
+    Metric.GATEWAY_READY.gauge(meters, () -> store.ready() ? 1 : 0);
     auditMetrics = new CoverageAuditMetrics(store, meters);
     auditMetrics.followJob();
-    Gauge.builder("weir.gateway.current", () -> source.current().getAsBoolean() ? 1 : 0)
-        .register(meters);
+    Metric.GATEWAY_CURRENT.gauge(meters, () -> source.current().getAsBoolean() ? 1 : 0);
   }
 
   void wake() {

@@ -5,6 +5,7 @@ import dev.weir.cli.Weir;
 import dev.weir.lab.bench.BenchCommand;
 import dev.weir.lab.faults.FaultsCommand;
 import dev.weir.lab.firehose.FirehoseCommand;
+import dev.weir.lab.reference.ReferenceCommand;
 import dev.weir.lab.sim.SimulateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,7 +24,8 @@ import picocli.CommandLine.ScopeType;
       FirehoseCommand.class,
       SimulateCommand.class,
       FaultsCommand.class,
-      BenchCommand.class
+      BenchCommand.class,
+      ReferenceCommand.class
     })
 public final class Lab {
 

@@ -1,7 +1,5 @@
 package dev.weir.lab;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
@@ -18,7 +16,9 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The layout's rules. This lives in the lab because only the lab can see every module. */
@@ -115,7 +115,10 @@ class ArchitectureTest {
   private static Stream<String> productClassesThatUse(String member) {
     Predicate<String> matches = Pattern.compile(member).asMatchPredicate();
     return WEIR.that(resideOutsideOfPackages(packages("tools"), packages("lab"))).stream()
-        .filter(type -> type.getAccessesFromSelf().stream().anyMatch(access -> matches.test(access.getTarget().getFullName())))
+        .filter(
+            type ->
+                type.getAccessesFromSelf().stream()
+                    .anyMatch(access -> matches.test(access.getTarget().getFullName())))
         .map(JavaClass::getSimpleName);
   }
 
@@ -129,6 +132,20 @@ class ArchitectureTest {
         .resideInAPackage(CORE)
         .should()
         .haveModifier(JavaModifier.SYNCHRONIZED)
+        .check(WEIR);
+  }
+
+  /** So that the reference lists them all. */
+  @Test
+  void everyMetricIsDeclaredInOnePlace() {
+    String makers = "io\\.micrometer\\..*\\.(builder|counter|gauge|timer|summary)\\(.*";
+    noClasses()
+        .that()
+        .doNotHaveSimpleName("Metric")
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "it makes a metric", access -> access.getTarget().getFullName().matches(makers)))
         .check(WEIR);
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.cli.export;
 
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.engine.block.JsonRows;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -100,7 +100,8 @@ public final class FlatRowExporter implements AutoCloseable {
         sources.add(new TopicPartition(topics.corrections(), shard));
       }
     }
-    var progress = ExportProgress.find(kafka, group.groupId(), sources, into, writer.leaders(into).size());
+    var progress =
+        ExportProgress.find(kafka, group.groupId(), sources, into, writer.leaders(into).size());
     reader.begin(sources, source -> progress.next(source).offset());
     for (TopicPartition source : sources) {
       torn.put(source, new TornWindows(progress.next(source), () -> reader.start(source)));
@@ -110,7 +111,11 @@ public final class FlatRowExporter implements AutoCloseable {
         .forEach(source -> LOG.warn("Some of {} was deleted before it could be exported", source));
     LOG.info("Exporting to {}", into);
     Queue<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
-    RecordSink sink = RecordSink.of(fetched::add).withTombstones().onDamage(RecordSink.Damage.MEND_OR_PASS_OVER).whenPassedOver((source, offset) -> torn.get(source).lost());
+    RecordSink sink =
+        RecordSink.of(fetched::add)
+            .withTombstones()
+            .onDamage(RecordSink.Damage.MEND_OR_PASS_OVER)
+            .whenPassedOver((source, offset) -> torn.get(source).lost());
     while (rows.shards() == shards) {
       if (fetched.isEmpty()) {
         reader.step(sink, POLL);

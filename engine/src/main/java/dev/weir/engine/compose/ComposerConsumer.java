@@ -1,8 +1,5 @@
 package dev.weir.engine.compose;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposerLedger;
@@ -15,9 +12,12 @@ import dev.weir.engine.transaction.Ledger;
 import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -56,9 +56,7 @@ final class ComposerConsumer implements AutoCloseable {
   private Optional<String> outputId = Optional.empty();
 
   ComposerConsumer(
-      Supplier<TopicReader> readers,
-      ComposerTopics topics,
-      JobHistoryFollower history) {
+      Supplier<TopicReader> readers, ComposerTopics topics, JobHistoryFollower history) {
     this.history = history;
     this.readers = readers;
     this.topics = topics;
@@ -79,7 +77,8 @@ final class ComposerConsumer implements AutoCloseable {
 
   static ComposerConsumer open(
       KafkaSettings kafka, ComposerTopics topics, JobHistoryFollower history) {
-    return new ComposerConsumer(() -> new TopicReader(kafka, kafka.consumer(SETTINGS), PATIENCE), topics, history);
+    return new ComposerConsumer(
+        () -> new TopicReader(kafka, kafka.consumer(SETTINGS), PATIENCE), topics, history);
   }
 
   Ledger<ComposerLedger> ledger() {
@@ -134,7 +133,8 @@ final class ComposerConsumer implements AutoCloseable {
     MessageFragments fragments = new MessageFragments();
     AtomicReference<byte[]> latest = new AtomicReference<>();
     RecordSink sink =
-        RecordSink.of(record -> fragments.join(record.value(), record.offset()).ifPresent(latest::set))
+        RecordSink.of(
+                record -> fragments.join(record.value(), record.offset()).ifPresent(latest::set))
             .unless(record -> !ledger.isOwn(record));
     try (TopicReader own = readers.get()) {
       own.readFrom(snapshots, 0);
@@ -151,28 +151,32 @@ final class ComposerConsumer implements AutoCloseable {
   }
 
   private RecordSink sinkFor(ComposerLog.Listener listener) {
-    return ledger.sink(listener::published, record -> inLedger(record, listener), record -> inFeed(record, listener), offset -> {});
+    return ledger.sink(
+        listener::published,
+        record -> inLedger(record, listener),
+        record -> inFeed(record, listener),
+        offset -> {});
   }
 
-    /** These are bare text, so only the label of a writer's transaction tells them from junk. */
-    private void inLedger(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
-      if (CommitLabel.of(record).isEmpty()) {
-        return;
-      }
-      if (ledger.isClaim(record) && record.offset() > ownClaimOffset) {
-        listener.rivalClaimed();
-      } else if (ledger.isOwn(record, OUTPUT_KEY)) {
-        outputId = Optional.of(new String(record.value(), UTF_8));
-      } else if (ledger.isOwn(record, RESTART_KEY)) {
-        ledger.forget();
-        listener.restarted();
-      }
+  /** These are bare text, so only the label of a writer's transaction tells them from junk. */
+  private void inLedger(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
+    if (CommitLabel.of(record).isEmpty()) {
+      return;
     }
-
-    private void inFeed(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
-      if (record.value() != null && !history.covering(record).isForeign(record)) {
-        int feed = topics.feedOf(record.topic(), record.partition());
-        listener.pane(feed, record.offset(), record.value());
-      }
+    if (ledger.isClaim(record) && record.offset() > ownClaimOffset) {
+      listener.rivalClaimed();
+    } else if (ledger.isOwn(record, OUTPUT_KEY)) {
+      outputId = Optional.of(new String(record.value(), UTF_8));
+    } else if (ledger.isOwn(record, RESTART_KEY)) {
+      ledger.forget();
+      listener.restarted();
     }
   }
+
+  private void inFeed(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
+    if (record.value() != null && !history.covering(record).isForeign(record)) {
+      int feed = topics.feedOf(record.topic(), record.partition());
+      listener.pane(feed, record.offset(), record.value());
+    }
+  }
+}

@@ -7,11 +7,10 @@ import dev.weir.core.compose.Lanes;
 import dev.weir.core.job.Job;
 import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.HeapBudget;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.recount.RecountThreads;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,16 +139,13 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   @Override
   public void published(List<ComposedWindow> windows, ComposerLedger ledger) {
     for (ComposedWindow window : windows) {
-      Counter.builder("weir.composed.windows")
-          .tags("query", window.query(), "topic", what(), "late", "" + ledger.marksLate(window))
-          .description("Windows that were composed of panes and published")
-          .register(context.meters())
+      Metric.COMPOSED_WINDOWS
+          .counter(context.meters(), window.query(), what(), "" + ledger.marksLate(window))
           .increment();
     }
     if (!topics.ofRecounts()) {
-      Timer.builder("weir.composed.delay")
-          .description("From a composed window's close to its commit")
-          .register(context.meters())
+      Metric.COMPOSED_DELAY
+          .timer(context.meters())
           .record(Duration.ofMillis(log.nowMs() - ledger.closedMs()));
     }
   }

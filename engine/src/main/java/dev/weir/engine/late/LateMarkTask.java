@@ -1,7 +1,5 @@
 package dev.weir.engine.late;
 
-import dev.weir.kafka.log.FetchedBatch;
-import dev.weir.kafka.follow.TopicTailer;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
@@ -9,6 +7,8 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.kafka.log.FetchedBatch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,6 @@
 package dev.weir.engine.late;
 
-import dev.weir.kafka.log.FetchedBatch;
-import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.UnmarkedResults.Unmarked;
 import dev.weir.engine.transaction.FencedWriter;
@@ -9,6 +8,8 @@ import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.kafka.log.FetchedBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -102,7 +103,7 @@ final class ShardLateMarker {
     if (overdue.stream().allMatch(results::needsMark)) {
       writer.commit();
       long windows = overdue.stream().map(each -> each.mark().windowEnd()).distinct().count();
-      context.meters().counter("weir.results.late").increment((double) windows);
+      Metric.RESULTS_LATE.counter(context.meters()).increment((double) windows);
       LOG.warn(
           "Marked {} result(s) of shard {} late, since none was seen to be readable by its deadline",
           overdue.size(),

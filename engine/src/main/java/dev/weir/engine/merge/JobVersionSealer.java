@@ -1,8 +1,5 @@
 package dev.weir.engine.merge;
 
-import org.apache.kafka.common.TopicPartition;
-import java.time.Duration;
-import dev.weir.kafka.follow.TopicReader;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
@@ -15,6 +12,8 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.follow.TopicReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Ends a version of a job, by writing into each shard's ledger that every window from a boundary on
@@ -69,7 +69,10 @@ public final class JobVersionSealer {
     TopicPartition partition = ledger.partition();
     try (var reader = new TopicReader(kafka, kafka.consumer(Map.of()), PATIENCE)) {
       reader.readFrom(partition, 0);
-      reader.stepTo(partition, reader.end(partition), ledger.sink(any -> {}, any -> {}, any -> {}, any -> {}));
+      reader.stepTo(
+          partition,
+          reader.end(partition),
+          ledger.sink(any -> {}, any -> {}, any -> {}, any -> {}));
       PublicationLedger last =
           ledger.last().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
       if (ledger.isInDoubt()) {

@@ -4,6 +4,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
+import dev.weir.engine.Metric;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -38,33 +39,26 @@ final class MergerMetrics {
 
   MergerMetrics(MeterRegistry registry, List<Query> queries) {
     this.registry = registry;
-    results = counter("weir.results", "Results published, one for each window and shard");
-    late = counter("weir.results.late", "Results marked late");
+    results = Metric.RESULTS.counter(registry);
+    late = Metric.RESULTS_LATE.counter(registry);
     rowsByQuery = queries.stream().map(query -> rowCounters(query.name())).toList();
-    claims = counter("weir.shard.claims", "Times that this node became a shard's publisher");
-    corruptPartials = counter("weir.partials.corrupt", "Partials that failed their checksum");
+    claims = Metric.SHARD_CLAIMS.counter(registry);
+    corruptPartials = Metric.PARTIALS_CORRUPT.counter(registry);
     for (Result.Reason reason : Result.Reason.values()) {
       String name = reason.name().toLowerCase(Locale.ROOT);
-      degraded.put(reason, counter("weir.results.degraded", "Results flagged", "reason", name));
+      degraded.put(reason, Metric.RESULTS_DEGRADED.counter(registry, name));
     }
     delay =
-        Timer.builder("weir.result.delay")
-            .description("From a window's end to the commit of its result")
-            .serviceLevelObjectives(
-                LongStream.of(100, 250, 500, 1000, 1500, 2000, 5000, 30_000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(registry);
+        Metric.RESULT_DELAY.timer(
+            registry,
+            LongStream.of(100, 250, 500, 1000, 1500, 2000, 5000, 30_000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new));
   }
 
   private RowCounters rowCounters(String query) {
     return new RowCounters(
-        counter("weir.rows", "Rows published", "query", query),
-        counter("weir.rows.degraded", "Rows flagged degraded", "query", query));
-  }
-
-  private Counter counter(String name, String description, String... tags) {
-    return Counter.builder(name).description(description).tags(tags).register(registry);
+        Metric.ROWS.counter(registry, query), Metric.ROWS_DEGRADED.counter(registry, query));
   }
 
   Counter claims() {

@@ -1,7 +1,5 @@
 package dev.weir.engine.merge;
 
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
 import static java.util.Map.entry;
 
 import dev.weir.core.failover.Heartbeat;
@@ -14,6 +12,8 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.time.Duration;
 import java.util.Arrays;
@@ -82,7 +82,11 @@ final class ShardConsumer implements AutoCloseable {
   static ShardConsumer open(
       KafkaSettings kafka, TopicNames topics, int shard, JobManifest version) {
     return new ShardConsumer(
-        address -> new TopicReader(kafka, kafka.at(address).consumer(SETTINGS), PATIENCE), kafka.bootstrap(), topics, shard, version);
+        address -> new TopicReader(kafka, kafka.at(address).consumer(SETTINGS), PATIENCE),
+        kafka.bootstrap(),
+        topics,
+        shard,
+        version);
   }
 
   /**
@@ -140,7 +144,12 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   void poll(long timeoutMs, ShardLog.Listener listener) {
-    RecordSink sink = ledger.sink(listener::published, record -> inLedger(record, listener), record -> inPartials(record, listener), offset -> listener.partial(Optional.empty(), offset));
+    RecordSink sink =
+        ledger.sink(
+            listener::published,
+            record -> inLedger(record, listener),
+            record -> inPartials(record, listener),
+            offset -> listener.partial(Optional.empty(), offset));
     polledBytes = reader.step(sink, Duration.ofMillis(timeoutMs));
   }
 
@@ -153,23 +162,23 @@ final class ShardConsumer implements AutoCloseable {
     reader.close();
   }
 
-    private void inLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
-      if (ledger.isClaim(record)) {
-        LedgerClaimRecord.parse(record.value(), version.format())
-            .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
-      }
+  private void inLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
+    if (ledger.isClaim(record)) {
+      LedgerClaimRecord.parse(record.value(), version.format())
+          .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
     }
+  }
 
-    private void inPartials(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
-      if (version.isForeign(record)) {
-        return;
-      }
-      if (Arrays.equals(record.key(), TopicNames.heartbeatKey())) {
-        Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
-      } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
-        LargestEventsReport.parse(record.value()).ifPresent(listener::recounted);
-      } else {
-        listener.partial(Partial.parse(record.value()), record.offset());
-      }
+  private void inPartials(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
+    if (version.isForeign(record)) {
+      return;
     }
+    if (Arrays.equals(record.key(), TopicNames.heartbeatKey())) {
+      Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
+    } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
+      LargestEventsReport.parse(record.value()).ifPresent(listener::recounted);
+    } else {
+      listener.partial(Partial.parse(record.value()), record.offset());
+    }
+  }
 }

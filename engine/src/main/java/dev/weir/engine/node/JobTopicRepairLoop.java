@@ -6,11 +6,11 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputNumbering;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -42,9 +42,8 @@ final class JobTopicRepairLoop {
     this.ownTopics = ownTopics;
     watcher =
         new JobTopicWatcher(context.kafka(), context.admin(), context.topics(), context.history());
-    Gauge.builder("weir.topics.unfit", () -> fault.isEmpty() && context.input().isFit() ? 0 : 1)
-        .description("1 while the input or one of the job's topics has a setting that must change")
-        .register(context.meters());
+    Metric.TOPICS_UNFIT.gauge(
+        context.meters(), () -> fault.isEmpty() && context.input().isFit() ? 0 : 1);
   }
 
   /**

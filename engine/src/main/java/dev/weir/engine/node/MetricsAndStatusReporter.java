@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.InputFindings;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.ReaderCpuBudget;
@@ -14,8 +15,6 @@ import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.table.NodeTables;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.log.BrokerClient;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.slf4j.Logger;
@@ -76,42 +76,28 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
     this.cpu = cpu;
     this.pipelines = pipelines;
     this.asksFor = asksFor;
-    counter("weir.events", "Events accounted for", Total.EVENTS);
-    counter("weir.events.opened", "Events in opened blocks", Total.OPENED);
-    counter("weir.events.decoded", "Events decoded", Total.DECODED);
-    counter(
-        "weir.events.stragglers",
-        "Events stamped inside a window that was proven closed: a broker's clock went back",
-        Total.STRAGGLERS);
-    counter("weir.rescues", "Partitions sampled for a silent reader at a close", Total.RESCUES);
-    counter(
-        "weir.events.lent", "Events left for another reader thread to read", Total.OFFSETS_LENT);
-    counter("weir.rebalances", "Assignments received", Total.ASSIGNMENTS);
-    gauge("weir.input.rate", "Events arriving a second", v -> sum(Reader.Stats::eventsPerSecond));
-    gauge("weir.backlog.seconds", "Unread input of live windows", v -> backlogSeconds());
+    counter(Metric.EVENTS, Total.EVENTS);
+    counter(Metric.EVENTS_OPENED, Total.OPENED);
+    counter(Metric.EVENTS_DECODED, Total.DECODED);
+    counter(Metric.EVENTS_STRAGGLERS, Total.STRAGGLERS);
+    counter(Metric.RESCUES, Total.RESCUES);
+    counter(Metric.EVENTS_LENT, Total.OFFSETS_LENT);
+    counter(Metric.REBALANCES, Total.ASSIGNMENTS);
+    gauge(Metric.INPUT_RATE, () -> sum(Reader.Stats::eventsPerSecond));
+    gauge(Metric.BACKLOG_SECONDS, () -> backlogSeconds());
+    gauge(Metric.CAPACITY_EXACT, () -> pipelines.current().capacity().eventsPerSecond());
+    gauge(Metric.BLOCK_KEEP, () -> openedShare);
+    gauge(Metric.SAMPLING, () -> skips() || samples() ? 1 : 0);
+    gauge(Metric.JOB_VERSION, () -> pipelines.current().context().manifest().jobVersion());
     gauge(
-        "weir.capacity.exact",
-        "Events a second that could be decoded",
-        v -> pipelines.current().capacity().eventsPerSecond());
-    gauge("weir.block.keep", "Share of recent events that were read", v -> openedShare);
-    gauge(
-        "weir.sampling",
-        "1 while any reader thread is shedding",
-        v -> skips() || samples() ? 1 : 0);
-    gauge(
-        "weir.job.version",
-        "The version of the job that holds now",
-        v -> pipelines.current().context().manifest().jobVersion());
-    gauge(
-        "weir.fetch.quota.bytes.per.second",
-        "The input that Kafka's quotas let this node fetch, while they hold it up; otherwise 0",
-        v -> totalOf(BrokerClient.fetchQuotasOfThisProcess()));
-    gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
-    gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
-    gauge("weir.cpus.needed", "CPU with which it would skip nothing", v -> offer.need().cores());
-    gauge("weir.partitions", "Partitions being read", v -> readers().partitions().size());
-    gauge("weir.shards.seated", "Shards being merged", v -> replicas().shards().size());
-    gauge("weir.shards.publishing", "Shards being published", v -> replicas().publishing().size());
+        Metric.FETCH_QUOTA_BYTES_PER_SECOND,
+        () -> totalOf(BrokerClient.fetchQuotasOfThisProcess()));
+    gauge(Metric.CPUS, () -> cpu.cpus());
+    gauge(Metric.CPUS_USED, () -> cpu.used());
+    gauge(Metric.CPUS_NEEDED, () -> offer.need().cores());
+    gauge(Metric.PARTITIONS, () -> readers().partitions().size());
+    gauge(Metric.SHARDS_SEATED, () -> replicas().shards().size());
+    gauge(Metric.SHARDS_PUBLISHING, () -> replicas().publishing().size());
   }
 
   /** Without asking DNS, which may take seconds. */
@@ -123,15 +109,12 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
     }
   }
 
-  private void counter(String name, String description, Total total) {
-    FunctionCounter.builder(name, this, v -> v.total(total))
-        .description(description)
-        .register(context.meters());
+  private void counter(Metric metric, Total total) {
+    metric.counterOf(context.meters(), this, reporter -> reporter.total(total));
   }
 
-  private void gauge(
-      String name, String description, ToDoubleFunction<MetricsAndStatusReporter> value) {
-    Gauge.builder(name, this, value).description(description).register(context.meters());
+  private void gauge(Metric metric, Supplier<Number> value) {
+    metric.gauge(context.meters(), value);
   }
 
   @Override

@@ -1,9 +1,8 @@
 package dev.weir.engine.node;
 
+import dev.weir.engine.Metric;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.connect.BrokerTraffic;
-import io.micrometer.core.instrument.FunctionCounter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.TreeSet;
@@ -34,20 +33,16 @@ final class ZoneTrafficMetrics {
   ZoneTrafficMetrics(Admin admin, String zone, MeterRegistry meters) {
     this.admin = admin;
     this.zone = zone;
-    count(meters, "weir.input.bytes", "Input fetched, for any purpose", BrokerTraffic.INPUT);
-    count(meters, "weir.received.bytes", "All that brokers sent it", BrokerTraffic.RECEIVED);
-    count(meters, "weir.sent.bytes", "All that it sent to brokers", BrokerTraffic.SENT);
-    Gauge.builder("weir.input.cross.zone.share", () -> crossingShare)
-        .description("Share of recent input bytes that came from another zone")
-        .register(meters);
+    count(meters, Metric.INPUT_BYTES, BrokerTraffic.INPUT);
+    count(meters, Metric.RECEIVED_BYTES, BrokerTraffic.RECEIVED);
+    count(meters, Metric.SENT_BYTES, BrokerTraffic.SENT);
+    Metric.INPUT_CROSS_ZONE_SHARE.gauge(meters, () -> crossingShare);
   }
 
-  private void count(MeterRegistry meters, String name, String description, BrokerTraffic kind) {
+  private void count(MeterRegistry meters, Metric metric, BrokerTraffic kind) {
     for (boolean isNear : new boolean[] {true, false}) {
-      FunctionCounter.builder(name, kind, any -> (double) bytes(kind, isNear))
-          .description(description)
-          .tag("broker_zone", isNear ? "same" : "other")
-          .register(meters);
+      metric.counterOf(
+          meters, kind, any -> (double) bytes(kind, isNear), isNear ? "same" : "other");
     }
   }
 

@@ -5,6 +5,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.SourceJobs;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.BestEffortSender;
 import dev.weir.kafka.JsonRecords;
@@ -51,10 +52,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
             .mapToObj(source -> new KeyCheck(SourceJobs.of(job, source)))
             .toList();
     sender = new BestEffortSender(context.bulkProducer(), "dead-letters");
-    invalid =
-        Counter.builder("weir.events.invalid")
-            .description("Invalid events among those decoded")
-            .register(context.meters());
+    invalid = Metric.EVENTS_INVALID.counter(context.meters());
   }
 
   @Override

@@ -8,11 +8,11 @@ import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.transaction.FencedWriter;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -101,18 +101,13 @@ final class RecountCoordinator implements WorkerThread.Task {
     unrecountable = published("unrecountable");
     for (Need need : List.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED)) {
       waiting.put(need, new AtomicInteger());
-      Gauge.builder("weir.recounts.waiting", waiting.get(need), AtomicInteger::get)
-          .tag("result", need.name().toLowerCase(Locale.ROOT))
-          .description("Windows that await a recount")
-          .register(context.meters());
+      Metric.RECOUNTS_WAITING.gauge(
+          context.meters(), waiting.get(need)::get, need.name().toLowerCase(Locale.ROOT));
     }
   }
 
   private Counter published(String outcome) {
-    return Counter.builder("weir.recounts")
-        .tag("outcome", outcome)
-        .description("Windows written to the recounts topic")
-        .register(context.meters());
+    return Metric.RECOUNTS.counter(context.meters(), outcome);
   }
 
   @Override

@@ -2,11 +2,11 @@ package dev.weir.engine.recount;
 
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.HeapShare;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.FunctionCounter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -66,15 +66,10 @@ public final class RecountThreads implements AutoCloseable {
       return;
     }
     hasStarted = true;
-    FunctionCounter.builder("weir.recount.cpu.seconds", cpu, ReaderCpuBudget::backgroundSeconds)
-        .description("CPU time spent on recounts")
-        .register(context.meters());
+    Metric.RECOUNT_CPU_SECONDS.counterOf(context.meters(), cpu, ReaderCpuBudget::backgroundSeconds);
     startCoordinator();
     if (reads) {
-      Counter events =
-          Counter.builder("weir.recount.events")
-              .description("Events decoded for recounts")
-              .register(context.meters());
+      Counter events = Metric.RECOUNT_EVENTS.counter(context.meters());
       RecountRequestFollower requests =
           new RecountRequestFollower(context, partition -> live.get().isFar(partition));
       workers.add(context.start("recount-requests", requests));

@@ -2,8 +2,8 @@ package dev.weir.engine.recount;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -39,9 +39,7 @@ final class RetentionWarning {
   RetentionWarning(NodeContext context) {
     this.context = context;
 
-    Gauge.builder("weir.recount.retention.used", this, watch -> watch.used)
-        .description("Age of the oldest window that awaits a recount, over how long input is kept")
-        .register(context.meters());
+    Metric.RECOUNT_RETENTION_USED.gauge(context.meters(), () -> used);
   }
 
   /** Call often; it asks the brokers only now and then. */

@@ -6,6 +6,7 @@ import dev.weir.engine.InputFindings;
 import dev.weir.engine.InputFindings.TableState;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.log.TopicEndsProbe;
@@ -13,7 +14,6 @@ import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableRows;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,10 +59,10 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
               () -> spareBytes());
       keeper = new TableKeeper(host, table, () -> schedule);
       thread = context.start("table", keeper);
-      gauge("rows", "Rows of a followed table", () -> latest().rows());
-      gauge("bad.rows", "Those with a missing or illegal value", () -> latest().badRows());
-      gauge("bytes", "The heap that its history takes", keeper::bytes);
-      gauge("lag.seconds", "How far its rows are behind its topic, at most", () -> lagMs() / 1e3);
+      gauge(Metric.TABLE_ROWS, () -> latest().rows());
+      gauge(Metric.TABLE_BAD_ROWS, () -> latest().badRows());
+      gauge(Metric.TABLE_BYTES, keeper::bytes);
+      gauge(Metric.TABLE_LAG_SECONDS, () -> lagMs() / 1e3);
     }
 
     TableRows latest() {
@@ -94,12 +94,8 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
       return history.source().isAbsent() ? TableState.TOPIC_DELETED : TableState.CURRENT;
     }
 
-    private void gauge(String name, String description, Supplier<Number> value) {
-      meters.add(
-          Gauge.builder("weir.table." + name, value)
-              .tags("table", table.name(), "id", table.id())
-              .description(description)
-              .register(context.meters()));
+    private void gauge(Metric metric, Supplier<Number> value) {
+      meters.add(metric.gauge(context.meters(), value, table.name(), table.id()));
     }
 
     void close() {

@@ -1,8 +1,8 @@
 package dev.weir.engine.table;
 
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -60,7 +60,10 @@ final class TimeOrderedRecords implements AutoCloseable {
                     ""));
     reader = new TopicReader(kafka, consumer, Duration.ofSeconds(5));
     reader.begin(partitions, each -> from[each.partition()]);
-    sink = RecordSink.of(record -> fetched.get(record.partition()).add(record)).withTombstones().onDamage(RecordSink.Damage.MEND_OR_FAIL);
+    sink =
+        RecordSink.of(record -> fetched.get(record.partition()).add(record))
+            .withTombstones()
+            .onDamage(RecordSink.Damage.MEND_OR_FAIL);
   }
 
   /** The oldest record before some ends. Empty if none is left, or one has yet to be fetched. */

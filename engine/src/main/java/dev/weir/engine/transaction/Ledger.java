@@ -1,19 +1,19 @@
 package dev.weir.engine.transaction;
 
-import java.util.function.LongConsumer;
-import java.util.function.Consumer;
-import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.RecordSink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.ThreadProgress;
 import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -127,8 +127,8 @@ public final class Ledger<T> {
 
   /**
    * A sink for a reader of this ledger and its <i>feeds</i>: the partitions from which its writer
-   * makes the output. They share one reader, which the writer steps on its own thread, since it must
-   * know how far it has read before it acts.
+   * makes the output. They share one reader, which the writer steps on its own thread, since it
+   * must know how far it has read before it acts.
    *
    * @param onOther gets any record of the ledger that is no new state
    */

@@ -4,9 +4,9 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.Metric;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.KafkaInternalRules;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,9 +39,7 @@ public final class MisplacedPartitions {
   public MisplacedPartitions(Admin admin, TopicNames topics, MeterRegistry meters) {
     this.admin = admin;
     this.topics = topics;
-    Gauge.builder("weir.partitions.misplaced", () -> homes.size())
-        .description("Partitions of the job's topics that are away from their coordinator")
-        .register(meters);
+    Metric.PARTITIONS_MISPLACED.gauge(meters, () -> homes.size());
   }
 
   /** A node that is not elected to look reports none. */

@@ -1,6 +1,5 @@
 package dev.weir.engine.compose;
 
-import dev.weir.kafka.follow.TopicReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package dev.weir.engine.merge;
 
-import java.time.Duration;
-import dev.weir.kafka.follow.TopicReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,8 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

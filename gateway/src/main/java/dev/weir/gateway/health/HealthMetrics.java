@@ -1,7 +1,7 @@
 package dev.weir.gateway.health;
 
+import dev.weir.engine.Metric;
 import dev.weir.gateway.store.UnusedEvents;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** The troubles, the brokers and the input's silence as metrics, worked out for each scrape. */
 public final class HealthMetrics {
@@ -22,25 +23,11 @@ public final class HealthMetrics {
 
   public HealthMetrics(JobHealth health, MeterRegistry meters) {
     this.health = health;
-    troubles =
-        MultiGauge.builder("weir.trouble")
-            .description("1 for each trouble that the dashboard shows")
-            .register(meters);
-    brokers =
-        MultiGauge.builder("weir.kafka.broker.up")
-            .description("1 if the broker is in the cluster and answers this gateway")
-            .register(meters);
-    unusedEvents =
-        MultiGauge.builder("weir.query.unused.events")
-            .description("The events that a query could not use in its last minute of windows")
-            .register(meters);
-    unusedShares =
-        MultiGauge.builder("weir.query.unused.share")
-            .description("Their share of all events, to compare with the job's tolerance")
-            .register(meters);
-    Gauge.builder("weir.input.idle.seconds", () -> idleSeconds)
-        .description("Time since the input topic last grew")
-        .register(meters);
+    troubles = Metric.TROUBLE.gauges(meters);
+    brokers = Metric.KAFKA_BROKER_UP.gauges(meters);
+    unusedEvents = Metric.QUERY_UNUSED_EVENTS.gauges(meters);
+    unusedShares = Metric.QUERY_UNUSED_SHARE.gauges(meters);
+    Metric.INPUT_IDLE_SECONDS.gauge(meters, () -> idleSeconds);
   }
 
   public synchronized void update() {
@@ -58,7 +45,7 @@ public final class HealthMetrics {
     troubles.register(rows);
     List<MultiGauge.Row<?>> up = new ArrayList<>();
     for (KafkaHealthReport.Broker broker : evidence.kafka().brokers()) {
-      Tags id = Tags.of("broker", Integer.toString(broker.id()));
+      Tags id = Metric.KAFKA_BROKER_UP.tags(Integer.toString(broker.id()));
       up.add(MultiGauge.Row.of(id, () -> broker.up() ? 1 : 0));
     }
     brokers.register(up, true);
@@ -74,18 +61,18 @@ public final class HealthMetrics {
         .unused()
         .forEach(
             (query, lately) -> {
-              Tags tags = Tags.of("query", query);
+              Function<String, Tags> ofKind = kind -> Metric.QUERY_UNUSED_EVENTS.tags(query, kind);
               UnusedEvents counts = lately.counts();
-              events.add(MultiGauge.Row.of(tags.and("kind", "invalid"), counts::invalid));
-              events.add(MultiGauge.Row.of(tags.and("kind", "late"), counts::late));
-              events.add(MultiGauge.Row.of(tags.and("kind", "wild"), counts::wild));
-              shares.add(MultiGauge.Row.of(tags, counts::share));
+              events.add(MultiGauge.Row.of(ofKind.apply("invalid"), counts::invalid));
+              events.add(MultiGauge.Row.of(ofKind.apply("late"), counts::late));
+              events.add(MultiGauge.Row.of(ofKind.apply("wild"), counts::wild));
+              shares.add(MultiGauge.Row.of(Metric.QUERY_UNUSED_SHARE.tags(query), counts::share));
             });
     unusedEvents.register(events, true);
     unusedShares.register(shares, true);
   }
 
   private static Tags tags(Trouble.Cause cause, String severity, String subject) {
-    return Tags.of("cause", cause.label(), "severity", severity, "subject", subject);
+    return Metric.TROUBLE.tags(cause.label(), severity, subject);
   }
 }

@@ -1,8 +1,8 @@
 package dev.weir.gateway.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.weir.engine.Metric;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -48,17 +48,12 @@ final class ConnectionLimiter implements Connection.Listener {
         new FairShareResourceLimiter<>(
             Math.min(MOST_IDENTIFIED, descriptors / 4), evictor(meters, "identified"));
     unsent = new FairShareResourceLimiter<>(MOST_UNSENT_BYTES, evictor(meters, "unsent"));
-    Gauge.builder("weir.gateway.connections", () -> anonymous.size() + identified.size())
-        .description("Open connections, apart from streams")
-        .register(meters);
+    Metric.GATEWAY_CONNECTIONS.gauge(meters, () -> anonymous.size() + identified.size());
   }
 
   /** Counts the evictions from one pool. */
   static Counter evictions(MeterRegistry meters, String pool) {
-    return Counter.builder("weir.gateway.evictions")
-        .description("Connections that were closed to make room for others")
-        .tag("pool", pool)
-        .register(meters);
+    return Metric.GATEWAY_EVICTIONS.counter(meters, pool);
   }
 
   private static Consumer<Connection> evictor(MeterRegistry meters, String pool) {

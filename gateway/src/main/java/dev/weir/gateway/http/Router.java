@@ -1,10 +1,10 @@
 package dev.weir.gateway.http;
 
+import dev.weir.engine.Metric;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.HealthMetrics;
 import dev.weir.gateway.store.UnanswerableException;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -281,11 +281,7 @@ public final class Router extends Handler.Abstract {
   }
 
   private void refuse(ApiError problem, FairShareResponseSender channel) {
-    Counter.builder("weir.gateway.refusals")
-        .description("Requests that were answered with an error")
-        .tag("status", Integer.toString(problem.status()))
-        .register(meters)
-        .increment();
+    Metric.GATEWAY_REFUSALS.counter(meters, Integer.toString(problem.status())).increment();
     // Jetty closes a connection whose body was left unread, and says so only if it is told first.
     if (problem.status() == 401 || problem.status() == 413) {
       channel.hangUpAfterwards();

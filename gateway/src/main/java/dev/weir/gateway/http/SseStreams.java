@@ -1,12 +1,12 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
+import dev.weir.engine.Metric;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.StreamCursors;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -42,10 +42,7 @@ final class SseStreams implements AutoCloseable {
     this.authenticator = authenticator;
     this.patienceMs = patience.toMillis();
     streamThreads = List.of(new SseThread(source.store()), new SseThread(source.store()));
-    dropped =
-        Counter.builder("weir.gateway.subscribers.dropped")
-            .description("Streams that were cut because the client was too slow")
-            .register(meters);
+    dropped = Metric.GATEWAY_SUBSCRIBERS_DROPPED.counter(meters);
     Counter evictions = ConnectionLimiter.evictions(meters, "streams");
     Consumer<SseSubscriber> evictor =
         subscriber -> {
@@ -55,9 +52,7 @@ final class SseStreams implements AutoCloseable {
     open = new FairShareResourceLimiter<>(MOST_SUBSCRIBERS, evictor);
     memory =
         new FairShareResourceLimiter<>(source.store().totals().memory().mostBytes() / 2, evictor);
-    Gauge.builder("weir.gateway.subscribers", open::size)
-        .description("Open streams")
-        .register(meters);
+    Metric.GATEWAY_SUBSCRIBERS.gauge(meters, open::size);
     streamThreads.forEach(streamThread -> streamThread.sweepWith(this::sweep));
   }
 

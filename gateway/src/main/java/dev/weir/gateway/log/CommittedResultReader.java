@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.kafka.log.FetchedBatch;
 import java.io.IOException;
 import java.util.ArrayList;

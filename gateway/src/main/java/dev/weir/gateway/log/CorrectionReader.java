@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
+import dev.weir.kafka.follow.TopicTailer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;

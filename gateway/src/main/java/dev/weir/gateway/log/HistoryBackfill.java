@@ -1,10 +1,10 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.kafka.log.FetchedBatch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

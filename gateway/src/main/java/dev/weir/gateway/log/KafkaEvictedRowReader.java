@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.gateway.store.EvictedRowReader;
 import dev.weir.gateway.store.ResultLocation;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.kafka.log.FetchedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;

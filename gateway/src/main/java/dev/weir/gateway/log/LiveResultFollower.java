@@ -1,7 +1,5 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.LastEpochs;
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
@@ -10,6 +8,8 @@ import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.LastEpochs;
+import dev.weir.kafka.follow.TopicTailer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.kafka.follow.TopicTailer;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InterruptException;

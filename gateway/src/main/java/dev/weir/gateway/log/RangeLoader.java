@@ -1,6 +1,5 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.WindowArithmetic;
@@ -13,6 +12,7 @@ import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.WindowCountsByCertainty;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicTailer;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;

@@ -1,12 +1,12 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.LastEpochs;
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.LastEpochs;
+import dev.weir.kafka.follow.TopicTailer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

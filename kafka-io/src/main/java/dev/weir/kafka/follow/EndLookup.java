@@ -57,5 +57,4 @@ final class EndLookup {
     hasBeenAnswered = true;
     return ends.get(partition);
   }
-
 }

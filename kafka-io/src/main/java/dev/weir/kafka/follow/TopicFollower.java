@@ -1,7 +1,7 @@
 package dev.weir.kafka.follow;
 
 import static dev.weir.kafka.follow.TopicReader.partitionOf;
-import java.util.function.ObjLongConsumer;
+
 import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,10 +29,10 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.WakeupException;
 
 /**
- * Follows partitions of Weir's own topics for the whole process, with one {@link TopicReader} of committed
- * records and one thread for each {@link Lane}. Sinks run on that thread, and must not block; one
- * that may uses an {@link Inbox}. It waits for no single broker, so a frozen one holds up only its
- * own partitions.
+ * Follows partitions of Weir's own topics for the whole process, with one {@link TopicReader} of
+ * committed records and one thread for each {@link Lane}. Sinks run on that thread, and must not
+ * block; one that may uses an {@link Inbox}. It waits for no single broker, so a frozen one holds
+ * up only its own partitions.
  *
  * <p>A topic that does not exist yet is waited for. Whatever else Kafka fails is tried again as a
  * {@link RepeatedFailure}, and a partition that is to blame is set aside meanwhile.
@@ -217,8 +218,7 @@ public final class TopicFollower {
     reading.forEach(
         (partition, sinks) -> {
           if (!sinks.equals(before.get(partition))) {
-            reader.readFrom(
-                partition, firstWanted(sinks));
+            reader.readFrom(partition, firstWanted(sinks));
           }
         });
   }
@@ -271,13 +271,16 @@ public final class TopicFollower {
 
   /** Leaps over the rows that no sink wants, and tells the sinks how far they have come. */
   private void moveOn(TopicPartition partition, List<Following> sinks) {
-    reader.knownPosition(partition).ifPresent(position -> {
-      long wanted = firstWanted(sinks);
-      if (wanted > position && wanted != Long.MAX_VALUE) {
-        reader.readFrom(partition, wanted);
-      }
-      sinks.forEach(each -> each.reached = position);
-    });
+    reader
+        .knownPosition(partition)
+        .ifPresent(
+            position -> {
+              long wanted = firstWanted(sinks);
+              if (wanted > position && wanted != Long.MAX_VALUE) {
+                reader.readFrom(partition, wanted);
+              }
+              sinks.forEach(each -> each.reached = position);
+            });
   }
 
   private static long firstWanted(List<Following> sinks) {
@@ -293,7 +296,8 @@ public final class TopicFollower {
   private List<ConsumerRecord<byte[], byte[]>> getPast(TopicPartition damaged) {
     List<Following> sinks = reading.get(damaged);
     ObjLongConsumer<TopicPartition> tellAll =
-        (partition, offset) -> sinks.forEach(each -> each.sink.onPassedOver().accept(partition, offset));
+        (partition, offset) ->
+            sinks.forEach(each -> each.sink.onPassedOver().accept(partition, offset));
     try {
       return reader.getPast(damaged, sinks.get(0).sink.whenPassedOver(tellAll));
     } catch (KafkaException e) {

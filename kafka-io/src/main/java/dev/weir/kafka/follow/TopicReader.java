@@ -1,29 +1,29 @@
 package dev.weir.kafka.follow;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.apache.kafka.common.PartitionInfo;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.Set;
-import java.util.HashMap;
-import dev.weir.kafka.follow.RecordSink.Damage;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.ThreadProgress;
+import dev.weir.kafka.follow.RecordSink.Damage;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads topics' records on the caller's thread: a range at once, or onward a step at a time. It is
@@ -304,7 +304,9 @@ public final class TopicReader implements AutoCloseable {
       Optional<SoundCopy> copy = SoundCopy.find(kafka, damaged, offset);
       if (copy.isPresent()) {
         LOG.warn(
-            "Offset {} of {} is damaged on its leader, and is read from a replica", offset, damaged);
+            "Offset {} of {} is damaged on its leader, and is read from a replica",
+            offset,
+            damaged);
         consumer.seek(damaged, copy.get().nextOffset());
         return copy.get().records();
       } else if (sink.damage() == Damage.MEND_OR_FAIL) {

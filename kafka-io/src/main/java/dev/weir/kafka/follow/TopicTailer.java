@@ -1,10 +1,5 @@
 package dev.weir.kafka.follow;
 
-import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.IsolationLevel;
-import java.util.stream.Stream;
-import java.time.Duration;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Question;
@@ -14,6 +9,7 @@ import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
 import dev.weir.kafka.log.OffsetRequests;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,8 +20,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Reads a topic's batches onward from given offsets, for all that Kafka's consumer hides from a
@@ -109,7 +109,8 @@ public final class TopicTailer implements AutoCloseable {
    */
   static TopicTailer thorough(
       KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<FetchedBatch> onBatch) {
-    return new TopicTailer(new BrokerClient(kafka, topic), true, positions, new LastEpochs(), onBatch);
+    return new TopicTailer(
+        new BrokerClient(kafka, topic), true, positions, new LastEpochs(), onBatch);
   }
 
   private TopicTailer(
@@ -174,12 +175,17 @@ public final class TopicTailer implements AutoCloseable {
       poll(each -> each == partition, BACKOFF_MS);
       long waitedMs = nowMs() - Math.max(progressMs, firstLeaderMs + CONFIRMATION_MS);
       if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptException("Interrupted while reading " + brokers.partitions().at(partition));
+        throw new InterruptException(
+            "Interrupted while reading " + brokers.partitions().at(partition));
       } else if (positions[partition] > position) {
         progressMs = nowMs();
       } else if (waitedMs > patience.toMillis() && (asking.isEmpty() || fetchesEnded > ended)) {
-        String why = damages.containsKey(partition) ? "is damaged, and a replica that may have it does not answer" : "cannot be read";
-        throw new TimeoutException("Offset %d of %s %s.".formatted(position, brokers.partitions().at(partition), why));
+        String why =
+            damages.containsKey(partition)
+                ? "is damaged, and a replica that may have it does not answer"
+                : "cannot be read";
+        throw new TimeoutException(
+            "Offset %d of %s %s.".formatted(position, brokers.partitions().at(partition), why));
       }
     }
     return positions[partition];
@@ -195,7 +201,9 @@ public final class TopicTailer implements AutoCloseable {
     Damage damage = damages.get(partition);
     if (damage != null && damage.offset() == positions[partition]) {
       List<Node> others =
-          holdersOf(partition, leader).filter(replica -> !damage.replicas().contains(replica)).toList();
+          holdersOf(partition, leader)
+              .filter(replica -> !damage.replicas().contains(replica))
+              .toList();
       if (!others.isEmpty() && (isThorough || nowMs - damage.foundMs() < COPY_PATIENCE_MS)) {
         return others.stream().filter(replica -> !replica.isEmpty()).toList();
       }

@@ -40,8 +40,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
     this(new BrokerClient(kafka, input), Fetcher::new);
   }
 
-  private BlockingBatchFetcher(
-      BrokerClient brokers, Function<BrokerClient, Fetcher> fetching) {
+  private BlockingBatchFetcher(BrokerClient brokers, Function<BrokerClient, Fetcher> fetching) {
     this.brokers = brokers;
     fetcher = fetching.apply(brokers);
   }

@@ -1,11 +1,11 @@
 package dev.weir.engine.late;
 
-import dev.weir.kafka.follow.TopicTailer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.lab.e2e.SharedKafka;
 import java.time.Duration;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.follow.TopicTailer;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.follow.TopicTailer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

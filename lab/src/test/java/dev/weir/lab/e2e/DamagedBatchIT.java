@@ -1,6 +1,5 @@
 package dev.weir.lab.e2e;
 
-import dev.weir.kafka.follow.TopicTailer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -141,7 +141,12 @@ class DamagedBatchIT {
 
   private static List<Long> tailedOffsets(LocalKafka kafka) {
     List<Long> offsets = new ArrayList<>();
-    try (var log = new TopicTailer(kafka.settings(), TOPICS.results(), new long[1], (batch, any) -> offsets.add(batch.baseOffset()))) {
+    try (var log =
+        new TopicTailer(
+            kafka.settings(),
+            TOPICS.results(),
+            new long[1],
+            (batch, any) -> offsets.add(batch.baseOffset()))) {
       log.read(0, 0, 10, Site.PATIENCE);
     }
     return offsets;

@@ -40,6 +40,11 @@ class MetricNamesIT {
                   () -> client.send(request.build(), BodyHandlers.ofString()).body(),
                   text -> text.contains("weir_kafka_broker_up"));
 
+      List<String> listed =
+          metrics(Files.readString(InstallDirectory.path().resolve("docs/reference/metrics.md")));
+      assertThat(metrics(served.replaceAll("_seconds_(bucket|count|sum|max)", "_seconds")))
+          .isSubsetOf(listed);
+
       for (String file :
           List.of(
               "deploy/prometheus/alerts.yaml", "deploy/grafana/weir.json", "docs/operating.md")) {

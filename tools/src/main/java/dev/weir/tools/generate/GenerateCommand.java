@@ -43,6 +43,7 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Option(
       names = "--topic",
+      paramLabel = "NAME",
       description = "Created if absent. Default: the example's, such as impressions.")
   private String chosenTopic;
 

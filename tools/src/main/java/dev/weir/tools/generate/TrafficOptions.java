@@ -34,6 +34,7 @@ public final class TrafficOptions {
 
   @Option(
       names = "--scale",
+      paramLabel = "N",
       description =
           "The share of the reference load: 1 is 8M events/s, 820 campaigns and 400 partitions."
               + " Default: ${DEFAULT-VALUE}.")
@@ -45,7 +46,10 @@ public final class TrafficOptions {
       description = "How long to send for; 0 is until stopped. Default: 60.")
   private double duration = 60;
 
-  @Option(names = "--seed", description = "The same seed gives the same events. Default: 1.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The same seed gives the same events. Default: 1.")
   private long seed = 1;
 
   @Option(
