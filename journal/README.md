@@ -64,6 +64,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Scaling out on separate machines](scale.md)
 - [The runs on 904 machines](904-machines.md)
 - [Kestrel's whole burst](full-size.md)
+- [The large load](large-load.md)
 - [When to begin skipping, and when to stop](first-skip.md)
 - [Sharing a backlog within the window](sharing-a-backlog.md)
 

@@ -1,0 +1,31 @@
+# The large load
+
+## The problem
+
+`weir bench many-groups` had met its burst target with 250,000 groups, keys on every event and batches of 500. The large load has a Zipf tail of about a million groups,
+batches of 30, half of its events with no key, and 30 partitions for each reader. Nothing had run all of that together.
+
+The firehose could not send it. It had a thread, a connection and a request for each batch of each partition, and 40M events/s are 1.3M batches. A sender now puts a batch
+of each of its partitions into one request, as a producer does. The judge reads each shard with a consumer of its own, since one consumer takes 1.2 to 1.4 s over a million JSON rows.
+
+## A fifth, on one machine
+
+`scripts/large-load-trial --merger-cores 2 --load calm=40 --load burst=30` at `85f52b97`, three runs on a quiet EPYC of 32 cores. Three brokers on 20 cores took only 4.2 to 5.1M events/s of the 8M.
+
+| | Calm, 200,000 events/s for a reader | Burst, 520,000 to 630,000 |
+|---|--:|--:|
+| A reader's core, used | 0.37 to 0.43 | 0.82 to 0.98 |
+| Spend within ±1%, worst window of each run | 100% | 20%, 14%, 17% |
+| Last shard read after, s, with four cores of mergers | 2.4 to 3.6 | 2.5 to 7.1 |
+
+So an event costs a reader about 1.6 µs, where forty readers have 1.0 for each. The first window of every burst skipped, although the next ones, at nearly the same rate, often did not.
+
+## The questions for many machines
+
+One machine cannot carry the rate, so it cannot say:
+
+1. What forty readers' partials cost the mergers. Each reader meets most of the million groups in a window, so there may be thirty cells for a row, where the benchmark had 1.7.
+2. What 1,200 partitions on forty brokers in three zones cost a reader, beside three brokers on loopback.
+3. Whether lending makes the reference load 99% good on 24 readers, on machines that lose a core for moments.
+
+A broker's network carries about 1M events/s there, so the smallest cluster that can answer has about forty brokers.
