@@ -242,7 +242,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A publisher that died just after a version's last commit hid the next version's results](bug-last-receipt-left-open.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
 - [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
-- [A changed query's first recount counted late events again (CHANGE-3; CHANGE-4 is open)](bug-late-events-counted-twice.md)
+- [A changed query's first recount counted late events again (CHANGE-3 and CHANGE-4)](bug-late-events-counted-twice.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
 - [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](bug-late-schema-totals.md)

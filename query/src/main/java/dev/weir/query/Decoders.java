@@ -2,6 +2,7 @@ package dev.weir.query;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobSource;
@@ -17,6 +18,7 @@ import dev.weir.query.table.TableReadyGate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,13 +37,23 @@ public final class Decoders {
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
+    return of(job, timeMs -> false);
+  }
+
+  /**
+   * One for panes from before a change of the job.
+   *
+   * @param isSettled by the time of the event in hand, which is {@link Long#MAX_VALUE} if it has
+   *     none, whether to {@linkplain EventTime#markSettled mark} its slot
+   */
+  public static Decoder of(Job job, LongPredicate isSettled) {
     if (!job.sources().areSeveral()) {
-      return withRegistry(job.encoding(), ofValues(job, ofMembers(job)));
+      return withRegistry(job.encoding(), ofValues(job, ofMembers(job), isSettled));
     }
     List<Decoder> bySource = new ArrayList<>();
     for (JobSource source : job.sources().list()) {
       Decoder members = new SourceMembersDecoder(job, bySource.size());
-      bySource.add(withRegistry(source.encoding(), ofValues(job, members)));
+      bySource.add(withRegistry(source.encoding(), ofValues(job, members, isSettled)));
     }
     return new SourcesDecoder(bySource);
   }
@@ -53,11 +65,11 @@ public final class Decoders {
         .orElse(values);
   }
 
-  private static Decoder ofValues(Job job, Decoder members) {
+  private static Decoder ofValues(Job job, Decoder members, LongPredicate isSettled) {
     if (job.slotFields().isEmpty()) {
       return ofFields(job, members);
     }
-    Decoder placing = new EventTimeDecoder(job, ofFields(job, members));
+    Decoder placing = new EventTimeDecoder(job, ofFields(job, members), isSettled);
     return job.keySeparator().isEmpty() || job.keyGivesStratum()
         ? placing
         : new KeyOverridingDecoder(job, placing);

@@ -4,6 +4,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Job;
+import java.util.function.LongPredicate;
 
 /**
  * Adds a job's {@linkplain EventTimeSlotFormula event-time slots} to each event that another
@@ -19,18 +20,18 @@ final class EventTimeDecoder implements Decoder {
   private long paneMs;
   private KafkaRecord record;
 
-  EventTimeDecoder(Job job, Decoder fields) {
+  EventTimeDecoder(Job job, Decoder fields, LongPredicate isSettled) {
     this.fields = fields;
     slots =
         job.slotFields().stream()
-            .map(field -> finder(job, field))
+            .map(field -> finder(job, field, isSettled))
             .toArray(EventTimeSlotFinder[]::new);
   }
 
-  private static EventTimeSlotFinder finder(Job job, int field) {
+  private static EventTimeSlotFinder finder(Job job, int field, LongPredicate isSettled) {
     EventTimeSlotFormula slot = EventTimeSlotFormula.of(job.fields().get(field)).orElseThrow();
     return new EventTimeSlotFinder(
-        field, slot, job.windowLengthMs(), !job.rules().isBeforeFormat4());
+        field, slot, job.windowLengthMs(), !job.rules().isBeforeFormat4(), isSettled);
   }
 
   @Override

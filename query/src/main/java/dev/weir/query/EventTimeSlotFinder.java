@@ -7,6 +7,7 @@ import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Sets one slot field of each event. {@link EventTime#slot} takes several divisions, which would be
@@ -22,6 +23,7 @@ final class EventTimeSlotFinder {
   private final long sliceMs;
   private final long paneLengthMs;
   private final boolean agesLateEvents;
+  private final LongPredicate isSettled;
 
   // The pane in hand, and the slots of the times in [nearFromMs, nearToMs).
   private final long[] near = new long[NEAR_SLICES];
@@ -30,7 +32,12 @@ final class EventTimeSlotFinder {
   private long nearToMs;
 
   EventTimeSlotFinder(
-      int field, EventTimeSlotFormula slot, long paneLengthMs, boolean agesLateEvents) {
+      int field,
+      EventTimeSlotFormula slot,
+      long paneLengthMs,
+      boolean agesLateEvents,
+      LongPredicate isSettled) {
+    this.isSettled = isSettled;
     this.agesLateEvents = agesLateEvents;
     this.paneLengthMs = paneLengthMs;
     rule = slot.rule(field);
@@ -52,7 +59,9 @@ final class EventTimeSlotFinder {
     boolean ofRecord = timeField == EventTimeSlotFormula.RECORD_TIME;
     long timeMs = ofRecord ? record.timestampMs() : event.number(timeField);
     boolean hasTime = ofRecord ? timeMs != KafkaRecord.NO_TIMESTAMP : event.has(timeField);
-    event.setNumber(rule.slotField(), hasTime ? slotOf(timeMs) : EventTime.WILD);
+    long slot = hasTime ? slotOf(timeMs) : EventTime.WILD;
+    boolean settled = isSettled.test(hasTime ? timeMs : Long.MAX_VALUE);
+    event.setNumber(rule.slotField(), settled ? EventTime.markSettled(slot) : slot);
   }
 
   private long slotOf(long timeMs) {

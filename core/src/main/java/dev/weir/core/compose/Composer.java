@@ -103,9 +103,14 @@ public final class Composer {
     for (CompiledJob.Output output : composed) {
       PaneColumns columns = new PaneColumns(next.compiled(), output, lanes);
       long bytes = columns.keepsLargest ? mostBytes : Math.min(mostBytes, LEAST_ROOM_BYTES);
+      String name = output.query().name();
+      // Before job format 4 results went by their own lateness alone, and replay must match them.
+      boolean heedsHandover = ofRecounts || !columns.job.rules().isBeforeFormat4();
+      long closedToMs = heedsHandover ? new Handover(versions, next, name).lastEndMs() : 0;
       queries.put(
-          output.query().name(),
-          new QueryComposer(columns, shards, bytes / composed.size(), nextPaneMs, startedMs));
+          name,
+          new QueryComposer(columns, shards, bytes / composed.size(), nextPaneMs, startedMs)
+              .after(closedToMs));
     }
   }
 
@@ -147,7 +152,7 @@ public final class Composer {
         : queries.values().stream()
             .filter(query -> LeadIn.isNeeded(query, version))
             .findFirst()
-            .map(query -> new LeadIn(query, versions, version));
+            .map(query -> new LeadIn(query, version));
   }
 
   /** A query with a window that draws on the next pane and closes after a time, if there is one. */

@@ -53,13 +53,20 @@ public final class Correction {
           .filter(output -> compiled.job().recounts() != Job.Recounts.OFF)
           .filter(output -> output.query().composition().isPresent())
           .map(output -> new PaneColumns(compiled, output))
-          .forEach(columns -> of(version, columns, shards, scope, mostBytes).ifPresent(all::add));
+          .forEach(
+              columns ->
+                  of(versions, version, columns, shards, scope, mostBytes).ifPresent(all::add));
     }
     return all;
   }
 
   private static Optional<Correction> of(
-      Version version, PaneColumns columns, int shards, Scope scope, long mostBytes) {
+      JobVersions versions,
+      Version version,
+      PaneColumns columns,
+      int shards,
+      Scope scope,
+      long mostBytes) {
     ComposedQuery composition = columns.composition;
     WindowSpec windows = composition.windows();
     long slideMs = windows.slideMs();
@@ -77,8 +84,11 @@ public final class Correction {
       return Optional.empty();
     }
     long sinceMs = columns.job.windowOf(composition.openMs(firstEndMs));
-    // It starts a window early, since a query's first window counts late events in another way.
-    var query = new QueryComposer(columns, shards, mostBytes, sinceMs, firstEndMs - 2 * slideMs);
+    // A query's first window counts late events in another way, so it starts a window early, unless
+    // that one was an earlier version's.
+    long closedToMs = new Handover(versions, version, columns.query.name()).lastEndMs();
+    long startedMs = Math.max(closedToMs, firstEndMs - 2 * slideMs);
+    var query = new QueryComposer(columns, shards, mostBytes, sinceMs, startedMs).after(closedToMs);
     long untilMs = composition.closeMs(endMs - slideMs);
     return Optional.of(new Correction(version, query, scope, firstEndMs, untilMs));
   }

@@ -1,12 +1,10 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The panes from before a query began that its first windows draw on. No reader answered the query
@@ -24,37 +22,13 @@ public final class LeadIn {
   private final QueryComposer query;
   private final long paneMs;
   private final long endMs;
-  private final long reportedUntilMs;
   private long nextPaneMs;
 
-  LeadIn(QueryComposer unfed, JobVersions versions, JobVersions.Version version) {
-    reportedUntilMs =
-        Math.min(unfed.firstCloseMs(), reportedUntilMs(versions, version, unfed.name()));
+  LeadIn(QueryComposer unfed, JobVersions.Version version) {
     paneMs = version.compiled().job().windowLengthMs();
     endMs = version.firstMs();
     nextPaneMs = unfed.openMs();
     query = unfed.beginningAt(nextPaneMs);
-  }
-
-  /** The time up to which windows of earlier versions reported a query's late and wild events. */
-  private static long reportedUntilMs(JobVersions versions, JobVersions.Version own, String name) {
-    JobVersions.Version first = versions.at(0);
-    long startedMs = first.firstMs() + ComposedQuery.leadInMs(first.compiled().job());
-    long reportedMs = 0;
-    for (JobVersions.Version each : versions.between(first.firstMs(), own.firstMs())) {
-      Optional<QueryVersion> found = QueryVersion.in(each.compiled().job(), name);
-      long handoverMs = each.endMs();
-      if (found.isPresent() && found.get().query().isInEventTime()) {
-        QueryVersion query = found.get();
-        handoverMs = query.handoverMs(each.endMs(), versions.at(each.endMs()).compiled().job());
-        long lastEndMs = query.windows().endAtOrBefore(handoverMs);
-        if (lastEndMs > startedMs) {
-          reportedMs = Math.min(each.endMs(), query.composition().closeMs(lastEndMs));
-        }
-      }
-      startedMs = Math.max(startedMs, handoverMs);
-    }
-    return reportedMs;
   }
 
   /** Whether a query that has yet to get its first pane should have one. */
@@ -119,7 +93,7 @@ public final class LeadIn {
   }
 
   private void addOne(List<PaneResult> panes) {
-    query.add(nextPaneMs, panes, nextPaneMs + paneMs <= reportedUntilMs);
+    query.add(nextPaneMs, panes);
     nextPaneMs += paneMs;
   }
 }

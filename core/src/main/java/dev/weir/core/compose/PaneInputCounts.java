@@ -133,14 +133,6 @@ final class PaneInputCounts {
     lateError = (int) Math.min(MOST_ERROR, lateError + Math.ceil(error));
   }
 
-  void forgetLateAndWild() {
-    late = 0;
-    wild = 0;
-    bySource.replaceAll((name, its) -> new SubsetCounts(its.events(), its.invalid(), 0, 0));
-    lateAges = 0;
-    lateError = 0;
-  }
-
   /** How far the counts of late and wild events may be from the truth about those in the log. */
   long lateError() {
     double error = lateError == MOST_ERROR ? Double.POSITIVE_INFINITY : lateError + missing;

@@ -48,6 +48,9 @@ final class QueryComposer {
 
   private long nextEndMs;
 
+  /** The end of the last window that an earlier version closed. */
+  private long handedOverMs;
+
   /** The end of the last pane that it will be given, once that has come. */
   private long untilMs = Long.MAX_VALUE;
 
@@ -75,6 +78,12 @@ final class QueryComposer {
     builder = new ComposedWindowBuilder(columns);
     history = new PaneInputHistory(columns);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
+  }
+
+  /** Takes every event to be late whose first window an earlier version closed, by this end. */
+  QueryComposer after(long lastEndMs) {
+    handedOverMs = lastEndMs;
+    return this;
   }
 
   /** About how many groups can have events in one slice. */
@@ -155,7 +164,7 @@ final class QueryComposer {
 
   /** A new one that publishes the same windows, but is given panes from an earlier time on. */
   QueryComposer beginningAt(long paneMs) {
-    return new QueryComposer(columns, shards, mostBytes, paneMs, startedMs);
+    return new QueryComposer(columns, shards, mostBytes, paneMs, startedMs).after(handedOverMs);
   }
 
   boolean hasOverdueWindows() {
@@ -176,11 +185,6 @@ final class QueryComposer {
 
   /** Takes every shard's result for the next pane. */
   void add(long paneMs, List<PaneResult> ofAllShards) {
-    add(paneMs, ofAllShards, false);
-  }
-
-  /** The same for a pane whose late and wild events an earlier version may have reported. */
-  void add(long paneMs, List<PaneResult> ofAllShards, boolean wasReported) {
     overdue.addAll(closeBy(paneMs, any -> true));
     // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
@@ -191,9 +195,6 @@ final class QueryComposer {
     ShardPaneAnswer.of(columns, panes).forEach(answer -> add(paneMs, answer, counts));
     filling.forEach(sliceMs -> slices.get(sliceMs).pack());
     filling.clear();
-    if (wasReported) {
-      counts.forgetLateAndWild();
-    }
     history.add(paneMs, counts);
   }
 
@@ -244,25 +245,52 @@ final class QueryComposer {
     ResultRows rows = answer.rows();
     for (int row = 0; row < rows.size(); row++) {
       long slot = slotOf(rows.names(), row);
-      Bound events = new Bound(rows.estimate(row, 0), rows.low(row, 0), rows.high(row, 0));
-      if (slot == EventTime.WILD) {
-        counts.wild += events.estimate();
-        counts.countBySource(columns.sources, rows, row, true);
-        counts.doubtLateCounts(events.arm());
+      if (EventTime.isSettled(slot)) {
+        slot = EventTime.withoutMark(slot);
+      } else if (slot == EventTime.WILD || isLate(slot, paneMs)) {
+        countUnused(rows, row, slot, paneMs, counts);
+      }
+      if (slot == EventTime.WILD || LateAge.isLate(slot)) {
         continue;
       }
       long sliceMs = EventTime.sliceOf(windows, slot, paneMs);
-      if (LateAge.isLate(slot) || isClosed(windows.endAfter(sliceMs), paneMs)) {
-        counts.late += events.estimate();
-        counts.countBySource(columns.sources, rows, row, false);
-        counts.lateAges |= LateAge.bitOf(slot);
-        counts.doubtLateCounts(events.arm());
-      }
-      if (!LateAge.isLate(slot) && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
+      if (!isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
         bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new BitSet()).set(row);
       }
     }
     return bySlice;
+  }
+
+  private boolean isLate(long slot, long paneMs) {
+    if (LateAge.isLate(slot)) {
+      return true;
+    }
+    long firstEndMs = windows.endAfter(EventTime.sliceOf(windows, slot, paneMs));
+    return firstEndMs <= handedOverMs || isClosed(firstEndMs, paneMs);
+  }
+
+  private void countUnused(
+      ResultRows rows, int row, long slot, long paneMs, PaneInputCounts counts) {
+    Bound events = new Bound(rows.estimate(row, 0), rows.low(row, 0), rows.high(row, 0));
+    if (slot == EventTime.WILD) {
+      counts.wild += events.estimate();
+    } else {
+      counts.late += events.estimate();
+      counts.lateAges |= LateAge.bitOf(withAge(slot, paneMs));
+    }
+    counts.countBySource(columns.sources, rows, row, slot == EventTime.WILD);
+    counts.doubtLateCounts(events.arm());
+  }
+
+  /** A reader gives no age to an event that is late only by an earlier version's lateness. */
+  private long withAge(long slot, long paneMs) {
+    boolean lacksAge =
+        !LateAge.isLate(slot)
+            && windows.kind() == WindowSpec.Kind.TUMBLE
+            && !columns.job.rules().isBeforeFormat4();
+    return lacksAge
+        ? LateAge.slot(EventTime.sliceOf(windows, slot, paneMs), windows.endAtOrBefore(startedMs))
+        : slot;
   }
 
   private boolean isClosed(long endMs, long nowMs) {

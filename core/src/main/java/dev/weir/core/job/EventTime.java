@@ -23,6 +23,29 @@ public record EventTime(int slotField, long latenessMs, long earlinessMs) {
   /** The slot of an event whose time is null, or too far ahead of its arrival. */
   public static final long WILD = 1_000_000_000;
 
+  /** It is added to a slot as a mark. No slice is nearly so far from its pane. */
+  private static final long SETTLED = WILD / 2;
+
+  private static final long SETTLED_IN_NO_WINDOW = WILD - 1;
+
+  /**
+   * Marks the slot of an event that an earlier version of the query has answered for. Open windows
+   * still take it, but it counts as neither late nor wild. Only panes that are read again from
+   * before a change have such slots, and those are never stored.
+   */
+  public static long markSettled(long slot) {
+    return slot == WILD || LateAge.isLate(slot) ? SETTLED_IN_NO_WINDOW : slot + SETTLED;
+  }
+
+  public static boolean isSettled(long slot) {
+    return slot > SETTLED / 2 && slot != WILD;
+  }
+
+  /** Where a settled event belongs, or {@link #LATE} if no window takes it. */
+  public static long withoutMark(long slot) {
+    return slot == SETTLED_IN_NO_WINDOW ? LATE : slot - SETTLED;
+  }
+
   /** The slot of an event with this time, in the pane that starts at {@code paneMs}. */
   public long slot(WindowSpec windows, long timeMs, long paneMs, long paneLengthMs) {
     if (timeMs >= paneMs + paneLengthMs + earlinessMs) {

@@ -9,6 +9,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Scans one partition's batches into the partials of a job's panes, which need not be the panes by
@@ -23,6 +24,7 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
   private final BiConsumer<Long, List<Partial>> sink;
 
   private final BiConsumer<Long, Long> starts;
+  private final LongConsumer arrivals;
   private long unstartedMs;
   private long reachedMs;
 
@@ -33,7 +35,8 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
 
   /**
    * It passes over what is not in [fromMs, toMs), and gives the sink each partial's pane. It gives
-   * {@code starts} the offset at which each pane begins, even an empty one.
+   * {@code starts} the offset at which each pane begins, even an empty one, and tells {@code
+   * arrivals} when each batch came, just before it is decoded.
    */
   LeadInPaneScans(
       BatchScanner.Setup scanning,
@@ -41,7 +44,9 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
       long fromMs,
       long toMs,
       BiConsumer<Long, List<Partial>> sink,
-      BiConsumer<Long, Long> starts) {
+      BiConsumer<Long, Long> starts,
+      LongConsumer arrivals) {
+    this.arrivals = arrivals;
     this.starts = starts;
     this.scanning = scanning;
     this.partition = partition;
@@ -67,6 +72,7 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
           new ExactPartitionScan(
               scanning, task, 0, Long.MAX_VALUE, ofSpan -> sink.accept(atMs, ofSpan));
     }
+    arrivals.accept(reachedMs);
     scan.take(paneMs, batch);
     position = batch.nextOffset();
   }

@@ -1,8 +1,10 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.compose.Handover;
 import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.Job;
+import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import java.util.List;
@@ -25,6 +27,7 @@ public final class LeadInReader {
 
   private final NodeContext context;
   private final RecountCpuThrottle throttle;
+  private final JobVersions versions;
   private final long mostBytes;
 
   private Wanted wanted;
@@ -36,6 +39,7 @@ public final class LeadInReader {
     this.mostBytes = mostBytes;
     this.context = context;
     this.throttle = throttle;
+    versions = new CompiledJobVersions(context.history());
   }
 
   /** Every shard's result, or nothing if it is too soon, or if it must be asked again. */
@@ -69,9 +73,18 @@ public final class LeadInReader {
     long panes = Math.max(1, Math.min(panesAtATime, LONGEST_RUN_MS / lengthMs));
     long toMs = Math.min(wanted.untilMs(), paneMs + panes * lengthMs);
     long beganMs = context.clock().nowMs();
+    var handover = new Handover(versions, versions.at(wanted.versionMs()), wanted.query());
     var read =
         new LeadInRecount(
-            context, throttle, job, wanted.query(), paneMs, toMs, mostBytes, wanted.isGone());
+            context,
+            throttle,
+            job,
+            wanted.query(),
+            handover,
+            paneMs,
+            toMs,
+            mostBytes,
+            wanted.isGone());
     if (!read.run(wanted.versionMs())) {
       return Optional.empty();
     } else if (read.hasObstacle() && toMs > paneMs + lengthMs) {

@@ -1,6 +1,7 @@
 package dev.weir.engine.recount;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.compose.Handover;
 import dev.weir.core.compose.LeadIn;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
@@ -50,6 +51,7 @@ final class LeadInRecount {
   private final JobHistory history;
   private final Job job;
   private final Query query;
+  private final Handover handover;
   private final CompiledJob compiled;
   private final long fromMs;
   private final long toMs;
@@ -73,12 +75,16 @@ final class LeadInRecount {
   /** A hash of which events one reading has found to be invalid. */
   private long invalidEvents;
 
+  /** When the batch in hand came. */
+  private long arrivalMs;
+
   /** For the panes that start in [fromMs, toMs). */
   LeadInRecount(
       NodeContext context,
       RecountCpuThrottle throttle,
       Job job,
       String query,
+      Handover handover,
       long fromMs,
       long toMs,
       long mostBytes,
@@ -87,6 +93,7 @@ final class LeadInRecount {
     this.context = context;
     this.throttle = throttle;
     this.job = job;
+    this.handover = handover;
     this.query = job.query(query);
     history = context.history().get();
     this.mostBytes = mostBytes;
@@ -217,16 +224,22 @@ final class LeadInRecount {
   private Optional<UnrecountableReason> read(
       RangeScan scan, CompiledJob under, BiConsumer<Long, List<Partial>> sink) {
     JobManifest first = history.first();
+    Decoder decoder = Decoders.of(under.job(), timeMs -> handover.settled(arrivalMs, timeMs));
     var scanning =
-        new BatchScanner.Setup(
-            under, Decoders.of(under.job()), first.seed(), job.shards(), this::noteInvalid);
+        new BatchScanner.Setup(under, decoder, first.seed(), job.shards(), this::noteInvalid);
     try (var input = new RangeScanner(context.source(), job, PATIENCE_MS)) {
       input.begin(
           scan,
           range -> {
             int p = range.partition();
             return new LeadInPaneScans(
-                scanning, p, fromMs, toMs, sink, (paneMs, offset) -> noteStart(paneMs, p, offset));
+                scanning,
+                p,
+                fromMs,
+                toMs,
+                sink,
+                (paneMs, offset) -> noteStart(paneMs, p, offset),
+                ms -> arrivalMs = ms);
           });
       while (!input.isDone() && bytes < mostBytes) {
         step(input);

@@ -6,6 +6,8 @@ import dev.weir.core.compose.ChangeBoundary;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.Handover;
+import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.LeadIn;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
@@ -14,6 +16,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.merge.Result;
+import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.sample.BatchScanner;
@@ -30,6 +33,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
 /** A seeded log of one event a second, and a job that is edited at random while it is written. */
@@ -106,7 +111,7 @@ public final class RandomlyChangedJob {
       int version = queries.headMap(paneMs, true).size();
       if (job.composes()) {
         while (recounts && composer.neededLeadIn().isPresent()) {
-          composer.adopt(finish(composer.neededLeadIn().get(), job));
+          composer.adopt(finish(composer.neededLeadIn().get(), versions.at(paneMs)));
         }
         for (ComposedWindow window : composer.add(pane(job, paneMs))) {
           long startMs = window.result().windowMs();
@@ -134,9 +139,11 @@ public final class RandomlyChangedJob {
         job, 1, result.withAnswers(result.answers().subList(1, 2)), List.of(false));
   }
 
-  private LeadIn finish(LeadIn leadIn, Job job) {
+  private LeadIn finish(LeadIn leadIn, JobVersions.Version version) {
+    var handover = new Handover(versions, version, "q");
     while (!leadIn.isDone()) {
-      leadIn.add(pane(job, leadIn.nextPaneMs()));
+      Result pane = result(version.compiled().job(), leadIn.nextPaneMs(), handover::settled);
+      leadIn.add(List.of(PaneResult.of(pane)));
     }
     return leadIn;
   }
@@ -152,15 +159,23 @@ public final class RandomlyChangedJob {
   }
 
   private Result result(Job job, long paneMs) {
+    return result(job, paneMs, (arrivalMs, timeMs) -> false);
+  }
+
+  private Result result(Job job, long paneMs, BiPredicate<Long, Long> isSettled) {
+    AtomicLong arrivalMs = new AtomicLong();
+    var decoder = Decoders.of(job, timeMs -> isSettled.test(arrivalMs.get(), timeMs));
     CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
-    var setup = new BatchScanner.Setup(compiled, Decoders.of(job), 1, 1, (p, o, why) -> {});
+    var setup = new BatchScanner.Setup(compiled, decoder, 1, 1, (p, o, why) -> {});
     BatchScanner scanner = new BatchScanner(setup);
-    List<String> lines =
-        between(paneMs, paneMs + job.windowLengthMs()).stream().map(Event::text).toList();
+    List<Event> events = between(paneMs, paneMs + job.windowLengthMs());
     scanner.begin(paneMs, ROOM, new LatestSamplePlans(compiled, 1));
-    scanner.read(0, new TextBatch(0, lines), true);
+    for (int offset = 0; offset < events.size(); offset++) {
+      arrivalMs.set(events.get(offset).arrivedMs);
+      scanner.read(0, new TextBatch(offset, List.of(events.get(offset).text())), true);
+    }
     scanner.endBlock();
-    var span = new OffsetSpan(0, 0, lines.size(), true, true, false);
+    var span = new OffsetSpan(0, 0, events.size(), true, true, false);
     var partials = scanner.finish(new Partial.Header(paneMs, 0, paneMs, List.of(span))).partials();
     return RecountResultBuilder.result(compiled, paneMs, 0, partials, ROOM);
   }
@@ -183,14 +198,22 @@ public final class RandomlyChangedJob {
 
   /** What {@code weir recount} prints. */
   List<ComposedWindowBill.Period> read(ComposedWindowBill bill) {
-    return bill.periods(bill.parts().stream().map(this::read).toList());
+    return bill.periods(bill.parts().stream().map(part -> read(part, part.toMs())).toList());
   }
 
-  private ExactTotals read(ComposedWindowBill.Part part) {
+  /** To find them, a bill reads on to the log's end. */
+  long lateEventsOf(ComposedWindowBill bill) {
+    return bill.parts().stream()
+        .map(part -> read(part, part.closesEventTime() ? endMs : part.toMs()))
+        .mapToLong(totals -> totals.events(EventTiming.LATE))
+        .sum();
+  }
+
+  private ExactTotals read(ComposedWindowBill.Part part, long toMs) {
     Job job = part.job();
     var totals =
         new ExactTotals(new CompiledJob(job), part.query(), Decoders.of(job), part.classifier());
-    for (Event event : between(part.fromMs(), part.toMs())) {
+    for (Event event : between(part.fromMs(), toMs)) {
       long paneMs = WindowArithmetic.floor(event.arrivedMs, part.paneMs());
       totals.add(paneMs, new TextBatch(0, List.of(event.text())));
     }

@@ -13,6 +13,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.tools.verify.truth.QueryTruth.FirstWindow;
+import dev.weir.tools.verify.truth.QueryTruth.Predecessor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -81,14 +82,13 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
   Map<String, FirstWindow> firstWindows() {
     Map<String, FirstWindow> firsts = new HashMap<>();
     firstEverEndsMs()
-        .forEach((name, endMs) -> firsts.put(name, new FirstWindow(endMs, reportedUntilMs(name))));
+        .forEach((name, endMs) -> firsts.put(name, new FirstWindow(endMs, predecessor(name))));
     return firsts;
   }
 
-  /** When an earlier version last closed a window of a query in event time, or 0. */
-  private long reportedUntilMs(String name) {
+  private Predecessor predecessor(String name) {
     if (previous().isEmpty()) {
-      return 0;
+      return Predecessor.NONE;
     }
     JobVersionUnderAudit before = new JobVersionUnderAudit(history, previous().get());
     long changeMs = manifest.firstWindowMs();
@@ -100,11 +100,14 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
                 .windows()
                 .endAtOrBefore(changeMs - (job().composes(name) ? schedule.latenessMs() : 0));
         if (lastEndMs >= before.firstEverEndsMs().get(name)) {
-          return Math.min(changeMs, lastEndMs + schedule.latenessMs());
+          return new Predecessor(
+              lastEndMs,
+              Math.min(changeMs, lastEndMs + schedule.latenessMs()),
+              query.composition().orElseThrow().eventTime().orElseThrow().earlinessMs());
         }
       }
     }
-    return before.reportedUntilMs(name);
+    return before.predecessor(name);
   }
 
   /** When a change last gave a query other windows than it had, or 0. */

@@ -228,7 +228,7 @@ public final class Audit {
       }
       WindowRange reported = truth.reportedBy(answer.endMs(), firstWindows);
       if (query.isInEventTime() && answer.isWhollyExact() && answers.showsExact(query, reported)) {
-        checks.checkUnplaced(truth.unplaced(reported));
+        checks.checkUnplaced(truth.unplaced(reported, firstWindows));
       }
     }
     return WindowUsefulnessScorer.of(answer, exact, counts.events());

@@ -182,7 +182,7 @@ final class RecountAudit {
           .check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
-        checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstWindows)));
+        checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstWindows), firstWindows));
       }
     }
     for (AuditReport.Violation violation : found.violations()) {

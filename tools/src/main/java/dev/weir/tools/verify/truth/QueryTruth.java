@@ -46,29 +46,31 @@ public final class QueryTruth {
         endMs + schedule.latenessMs());
   }
 
-  /**
-   * A query's first window.
-   *
-   * @param reportedUntilMs a query that it replaced reported the late and wild events up to here
-   */
-  public record FirstWindow(long endMs, long reportedUntilMs) {}
+  /** The last window that an earlier version of a query closed, and that version's earliness. */
+  public record Predecessor(long endMs, long closeMs, long earlinessMs) {
+    public static final Predecessor NONE = new Predecessor(0, 0, 0);
+  }
+
+  /** A query's first window, and what it follows. */
+  public record FirstWindow(long endMs, Predecessor predecessor) {}
 
   /**
    * The panes whose late and wild events a window reports: those of its last slide or, if it is its
-   * query's first, all that it draws on and that were not reported before.
+   * query's first, all that it draws on.
    *
    * @param firsts by query; one that is absent began with the census
    */
   public WindowRange reportedBy(long endMs, Map<String, FirstWindow> firsts) {
-    FirstWindow first =
-        firsts.getOrDefault(
-            query.name(), new FirstWindow(schedule.firstEndMs(census.span().fromMs()), 0));
     long closeMs = endMs + schedule.latenessMs();
-    long fromMs =
-        endMs == first.endMs()
-            ? Math.max(arrivals(endMs).fromMs(), job.windowOf(first.reportedUntilMs()))
-            : closeMs - schedule.slideMs();
-    return new WindowRange(Math.min(fromMs, closeMs), closeMs);
+    return endMs == firstIn(firsts).endMs()
+        ? arrivals(endMs)
+        : new WindowRange(closeMs - schedule.slideMs(), closeMs);
+  }
+
+  private FirstWindow firstIn(Map<String, FirstWindow> firsts) {
+    return firsts.getOrDefault(
+        query.name(),
+        new FirstWindow(schedule.firstEndMs(census.span().fromMs()), Predecessor.NONE));
   }
 
   /** Whether the census has all that the log was given for a window. */
@@ -116,7 +118,7 @@ public final class QueryTruth {
                     .forEach(
                         (key, totals) -> {
                           String time = key.get(key.size() - 1);
-                          if (!isWild(time, paneMs)
+                          if (!isWild(time, paneMs, earlinessMs)
                               && isTaken(Long.parseLong(time), paneMs, times)) {
                             all.computeIfAbsent(
                                     key.subList(0, key.size() - 1),
@@ -131,16 +133,28 @@ public final class QueryTruth {
     return times.contains(timeMs) && (schedule.overlaps() || !missedItsFirstWindow(timeMs, paneMs));
   }
 
-  /** For a query in event time, what arrived in some panes. */
-  public Unplaced unplaced(WindowRange arrivals) {
+  /**
+   * For a query in event time, what arrived in some panes and was not its predecessor's to count.
+   */
+  public Unplaced unplaced(WindowRange arrivals, Map<String, FirstWindow> firsts) {
+    Predecessor before = firstIn(firsts).predecessor();
     long late = 0;
     long wild = 0;
     for (var pane : panes(arrivals).entrySet()) {
       for (var group : pane.getValue().groups(query).entrySet()) {
         String time = group.getKey().get(group.getKey().size() - 1);
-        if (isWild(time, pane.getKey())) {
+        long paneMs = pane.getKey();
+        boolean wasSettled =
+            paneMs < before.closeMs()
+                && (isWild(time, paneMs, before.earlinessMs())
+                    || Long.parseLong(time) < before.endMs());
+        if (wasSettled) {
+          continue;
+        }
+        if (isWild(time, paneMs, earlinessMs)) {
           wild += group.getValue().events();
-        } else if (missedItsFirstWindow(Long.parseLong(time), pane.getKey())) {
+        } else if (missedItsFirstWindow(Long.parseLong(time), paneMs)
+            || schedule.roundUp(Long.parseLong(time) + 1) <= before.endMs()) {
           late += group.getValue().events();
         }
       }
@@ -148,8 +162,8 @@ public final class QueryTruth {
     return new Unplaced(late, wild);
   }
 
-  private boolean isWild(String time, long paneMs) {
-    return time == null || Long.parseLong(time) >= paneMs + job.windowLengthMs() + earlinessMs;
+  private boolean isWild(String time, long paneMs, long allowedMs) {
+    return time == null || Long.parseLong(time) >= paneMs + job.windowLengthMs() + allowedMs;
   }
 
   private boolean missedItsFirstWindow(long timeMs, long paneMs) {
