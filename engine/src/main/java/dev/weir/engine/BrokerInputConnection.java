@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Connection;
 import dev.weir.core.fetch.InputLog.Leader;
@@ -83,8 +84,8 @@ public abstract class BrokerInputConnection implements InputConnection {
   }
 
   @Override
-  public void giveWay() {
-    brokers.giveWay();
+  public void fetchAs(FetchPriority priority) {
+    brokers.fetchAs(priority);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.fetch.InputLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,8 @@ public interface InputConnection extends AutoCloseable {
   /** Holds back this node's fetches for the next moment, if they would delay a commit. */
   void keepLinkClear(long dueInMs);
 
-  /** From now on it fetches only in the room that live reading leaves, if fetches are limited. */
-  void giveWay();
+  /** Says what its fetches are for from now on, those that are waiting included. */
+  void fetchAs(FetchPriority priority);
 
   /** Cuts a wait in {@link #exchange} short. */
   void wakeUp();

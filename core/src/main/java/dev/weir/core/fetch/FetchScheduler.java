@@ -288,6 +288,9 @@ final class FetchScheduler {
     connectionState.busy = false;
     double bytes = 0;
     boolean progressed = false;
+    // A response may have waited to be processed. Under a quota it is the request that has waited.
+    boolean wasHeldBack = asked.stream().anyMatch(each -> cursorGroup.isPaced(each.led().cursor()));
+    long answeredMs = wasHeldBack ? log.nowMs() : connectionState.askedMs;
     for (Asked each : asked) {
       PartitionCursor cursor = each.led().cursor();
       Fetched<?> fetched = answers.get(cursor.partition());
@@ -296,9 +299,7 @@ final class FetchScheduler {
       }
       arrivals.add(new Arrival(cursor, each.fetch(), fetched));
       if (fetched.outcome() == Outcome.READ) {
-        // The response may have waited to be processed, so its end is dated to when it was
-        // requested.
-        cursor.sawEnd(fetched.visibleEnd(), connectionState.askedMs);
+        cursor.sawEnd(fetched.visibleEnd(), answeredMs);
         bytes += sizes.learn(cursor.partition(), fetched.batches());
       }
       if (!fetched.batches().isEmpty()) {

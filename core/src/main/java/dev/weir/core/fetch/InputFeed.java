@@ -52,6 +52,11 @@ public final class InputFeed {
     return schedulers.stream().allMatch(FetchScheduler::isUnhurried);
   }
 
+  /** What its fetches are for at present. */
+  public FetchPriority priority(long nowMs) {
+    return reader.isClosing(nowMs) ? FetchPriority.CLOSING : FetchPriority.LIVE;
+  }
+
   /** Whether anything has been fetched and not yet scanned. */
   public boolean hasArrivals() {
     return schedulers.stream().anyMatch(FetchScheduler::hasArrivals);

@@ -233,6 +233,11 @@ public final class CursorGroup {
     cursor.timeShare.mostEfficiency = share;
   }
 
+  /** Whether a broker's fetch quota, and not the CPU, sets a cursor's speed. */
+  public boolean isPaced(PartitionCursor cursor) {
+    return cursor.timeShare.isPaced();
+  }
+
   /** Whether a cursor may have to skip, for which it must know where its window ends so far. */
   public boolean isBehind(PartitionCursor cursor, long nowMs) {
     return maySkip && cursor.isLocated() && (seeksWindowEnds || shedder.isBehind(cursor, nowMs));
@@ -254,7 +259,9 @@ public final class CursorGroup {
         long left =
             cursor.stopsAtOffset()
                 - Math.max(0, ahead == null ? cursor.position() : ahead.nextOffset());
-        return ahead != null && (offsets == 1 || left <= 0 || shedder.isSkipping(nowMs))
+        // Under a quota a fetch ahead saves no time, and is paid for even if it is not used.
+        boolean mayGoUnused = shedder.isSkipping(nowMs) || cursor.timeShare.isPaced();
+        return ahead != null && (offsets == 1 || left <= 0 || mayGoUnused)
             ? Optional.empty()
             : Optional.of(stream(cursor, ahead, Math.min(offsets, left), nowMs));
       } else if (ahead == null && drainingSinceMs == NEVER) {
@@ -325,6 +332,7 @@ public final class CursorGroup {
   private boolean waitsAtClose(PartitionCursor cursor, EventBatch batch, long nowMs) {
     return batch.timestampMs() >= cursor.windowEndMs()
         && !decodesAll()
+        && !cursor.timeShare.isPaced()
         && batch.isSound()
         && batch.baseOffset() == cursor.position()
         && nowMs < schedule.cutoffMs(cursor.windowMs());
@@ -455,7 +463,7 @@ public final class CursorGroup {
     return !decodesAll() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
   }
 
-  private boolean isClosing(long nowMs) {
+  boolean isClosing(long nowMs) {
     return ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
   }
 

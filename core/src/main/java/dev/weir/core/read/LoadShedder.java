@@ -73,11 +73,11 @@ final class LoadShedder {
   private static final double LEAST_BATCHES = 2;
 
   /**
-   * The same limit for a job that decodes every event that it reads. Fetching is then a small part
-   * of the cost, and decoding a whole batch of each partition could take a starved reader past the
-   * cutoff.
+   * The same limit where a whole batch of each partition could take a reader past the cutoff: in a
+   * job that decodes every event that it reads, or when overdue under a quota. So short a run seldom
+   * lies in two batches.
    */
-  private static final double LEAST_BATCHES_IF_DECODED = 0.25;
+  private static final double LEAST_BATCHES_IF_DEAR = 0.25;
 
   /** A reader decodes everything again once that would take less than this share of its time. */
   private static final double EXACT_FITS_BELOW = 0.85;
@@ -100,6 +100,7 @@ final class LoadShedder {
   private boolean decodesAll = true;
   private boolean mayDecodeAll = true;
   private boolean clusterHasRoom;
+  private boolean isPaced;
   private long skippedMs = Long.MIN_VALUE / 2;
   private double roundMs;
 
@@ -141,18 +142,19 @@ final class LoadShedder {
     clusterHasRoom = hasRoom;
   }
 
+  /** Others' spare CPU is no room for a reader that a quota holds back, since they may share it. */
   boolean clusterHasRoom() {
-    return clusterHasRoom;
+    return clusterHasRoom && !isPaced;
   }
 
   /** Whether other readers can take what its own partitions have too much of. */
   boolean hasHelp() {
-    return clusterHasRoom && fixedDueMs == null;
+    return clusterHasRoom() && fixedDueMs == null;
   }
 
   /** Whether a cursor puts off skipping, since the cluster has room and there is time to use it. */
   boolean countsOnHelp(PartitionCursor cursor, long nowMs) {
-    return clusterHasRoom && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
+    return clusterHasRoom() && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
   }
 
   /**
@@ -210,6 +212,7 @@ final class LoadShedder {
    */
   void share(
       List<PartitionCursor> ready, boolean keysAreHashed, double longestRoundMs, long nowMs) {
+    isPaced = ready.stream().anyMatch(cursor -> cursor.timeShare.isPaced());
     double speed = throughput.eventsPerMs(true);
     double left = LightSources.serve(ready, c -> (1 + c.leftOfWindow()) / leftMs(c, nowMs) / speed);
     List<PartitionCursor> heavy = ready.stream().filter(c -> !c.timeShare.isLight).toList();
@@ -331,7 +334,7 @@ final class LoadShedder {
    */
   Turn plan(PartitionCursor cursor, double fit, long nowMs) {
     double fetchable = Math.min(fit, cursor.timeShare.mostEfficiency) * quota(cursor);
-    double quota = Math.max(fetchable, leastOffsets(cursor, LEAST_BATCHES));
+    double quota = Math.max(fetchable, leastOffsets(cursor, LEAST_BATCHES, nowMs));
     if (cursor.timeShare.isLight && Math.min(fit, cursor.timeShare.mostEfficiency) >= 1) {
       // However long the others' turns have taken, it catches up. Only its broker can make it skip.
       long owed = 1 + (long) (quota + lagMs(cursor, nowMs) * cursor.eventsPerSecond() / 1e3);
@@ -356,12 +359,14 @@ final class LoadShedder {
       return new Turn(length, length);
     }
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
-    double length = Math.max(keep * (double) chosen, leastOffsets(cursor, 1));
+    double length = Math.max(keep * (double) chosen, leastOffsets(cursor, 1, nowMs));
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
   }
 
-  private double leastOffsets(PartitionCursor cursor, double usualBatches) {
-    double batches = decodesAllItReads ? LEAST_BATCHES_IF_DECODED : usualBatches;
+  private double leastOffsets(PartitionCursor cursor, double usualBatches, long nowMs) {
+    boolean isOverdue = nowMs > cursor.windowEndMs() + schedule.readerLagMs() / 2;
+    boolean isDear = decodesAllItReads || (isOverdue && cursor.timeShare.isPaced());
+    double batches = isDear ? LEAST_BATCHES_IF_DEAR : usualBatches;
     return batches * cursor.growth.batchOffsets();
   }
 
@@ -435,7 +440,7 @@ final class LoadShedder {
    * room, only a few ever need it, so mergers have little left to do after it.
    */
   private double patienceMs(PartitionCursor cursor, long nowMs) {
-    return clusterHasRoom && !isSkipping(nowMs)
+    return clusterHasRoom() && !isSkipping(nowMs)
         ? (double) (schedule.sendByMs(cursor.windowMs()) - nowMs)
         : 0;
   }
@@ -444,7 +449,7 @@ final class LoadShedder {
     // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
     double measured =
         cursor.timeShare.efficiency(quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2));
-    return clusterHasRoom && !isSkipping(nowMs)
+    return clusterHasRoom() && !isSkipping(nowMs)
         ? Math.max(measured, LEAST_EFFICIENCY_WITH_ROOM)
         : measured;
   }

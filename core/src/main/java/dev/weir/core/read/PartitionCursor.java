@@ -38,6 +38,9 @@ public final class PartitionCursor {
   /** The offsets in other borrowed ranges of its partition and window, which wait for it. */
   double queuedBehind;
 
+  /** The window at which it took over from a live cursor that was too late, if it did. */
+  long succeededAtMs = -1;
+
   private final int partition;
   private final long windowLengthMs;
   private OpenPartials partials;

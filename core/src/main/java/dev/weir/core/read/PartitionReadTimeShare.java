@@ -74,6 +74,11 @@ final class PartitionReadTimeShare {
     return windowMs == skippedWindowMs || (double) skippedInWindow > offsetsOfEarlier;
   }
 
+  /** Whether a broker's fetch quota, and not the CPU, sets the cursor's speed. */
+  boolean isPaced() {
+    return mostEfficiency < 1;
+  }
+
   long turnMs() {
     return turnMs;
   }

@@ -340,7 +340,9 @@ public final class Reader {
     boolean isLatesTurn =
         (helpedMs == Long.MAX_VALUE || nowMs < schedule.endMs(helpedMs))
             && (isSpare || nowMs - late.deliveredMs() > trickleMs);
-    late.choose(c -> isLatesTurn, roundMs / (isSpare ? 2 : 4), nowMs);
+    // Windows that a trailing partition has passed over are not worth trailing again for.
+    long owedBeforeMs = isSpare ? Long.MAX_VALUE : schedule.liveWindow(nowMs);
+    late.choose(c -> isLatesTurn && c.windowMs() < owedBeforeMs, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
   }
 
@@ -412,6 +414,11 @@ public final class Reader {
     return isDue
         ? OptionalLong.of(schedule.cutoffMs(closedMs - schedule.windowLengthMs()) - nowMs)
         : OptionalLong.empty();
+  }
+
+  /** Whether it has yet to finish a live window that has ended, and will shed to do so. */
+  public boolean isClosing(long nowMs) {
+    return !setup.keepsOrder() && live.isClosing(nowMs);
   }
 
   /** Tells it whether a merger that publishes results must share this reader's core. */
@@ -555,11 +562,13 @@ public final class Reader {
     long liveMs = Math.min(schedule.liveWindow(nowMs), endMs);
     if (!setup.keepsOrder()) {
       for (PartitionCursor behind : live.remove(cursor -> cursor.windowMs() < liveMs)) {
-        PartitionCursor successor = liveCursor(behind.partition(), Checkpoint.startOf(liveMs));
+        long nextMs = isTrailing(behind) ? Math.min(schedule.windowOf(nowMs), endMs) : liveMs;
+        PartitionCursor successor = liveCursor(behind.partition(), Checkpoint.startOf(nextMs));
+        successor.succeededAtMs = nextMs;
         successor.growth.continueFrom(behind.growth);
         successor.seenEnd().continueFrom(behind.seenEnd());
         live.add(successor);
-        leaveForLater(behind, liveMs);
+        leaveForLater(behind, nextMs);
       }
     }
     for (PartitionCursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
@@ -568,6 +577,15 @@ public final class Reader {
       }
     }
     late.remove(PartitionCursor::isSpent);
+  }
+
+  /**
+   * Whether a partition has lost two windows in a row with input left to read. Under a deadline
+   * that is long beside the window, the next is nearly due as well, and so is each one after it.
+   * Such a partition starts again at the open window, where it has the whole deadline.
+   */
+  private static boolean isTrailing(PartitionCursor behind) {
+    return behind.windowMs() == behind.succeededAtMs && behind.backlog() > 0;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.fetch.WindowOffsetFinder;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.engine.InputConnection;
@@ -27,6 +28,7 @@ final class WindowOffsetLookups implements WorkerThread.Task {
 
   WindowOffsetLookups(NodeContext context) {
     input = context.source().connect();
+    input.fetchAs(FetchPriority.COUNTING);
     finder =
         new WindowOffsetFinder(input.log(), context.compiled().job().windowLengthMs(), () -> {});
   }

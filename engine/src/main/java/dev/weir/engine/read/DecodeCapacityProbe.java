@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
@@ -117,6 +118,7 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   private void measure(List<Integer> held) {
     if (input == null) {
       input = context.source().connect();
+      input.fetchAs(FetchPriority.SPARE);
     }
     input.exchange(0);
     input.recycle();

@@ -206,6 +206,7 @@ final class ReaderThread implements WorkerThread.Task {
     doUrgentWork();
     long nowMs = clock.nowMs();
     reader.commitDueInMs(nowMs).ifPresent(input::keepLinkClear);
+    input.fetchAs(feed.priority(nowMs));
     long nextMs = ask(nowMs);
     closes.look(nowMs);
     outbox.pump();

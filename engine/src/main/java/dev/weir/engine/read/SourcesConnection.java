@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
@@ -106,7 +107,7 @@ final class SourcesConnection implements InputConnection, InputLog {
   private final List<Broker> madeUp = new ArrayList<>();
 
   private List<String> topics;
-  private boolean givesWay;
+  private FetchPriority priority = FetchPriority.LIVE;
   private long answered;
 
   SourcesConnection(InputSourceContext setup, IntFunction<Optional<InputSource>> sources) {
@@ -144,7 +145,7 @@ final class SourcesConnection implements InputConnection, InputLog {
     }
     Optional<Part> opened = sources.apply(source).map(found -> new Part(source, found.connect()));
     opened.ifPresent(parts::add);
-    opened.filter(any -> givesWay).ifPresent(part -> part.connection.giveWay());
+    opened.ifPresent(part -> part.connection.fetchAs(priority));
     return opened;
   }
 
@@ -215,9 +216,9 @@ final class SourcesConnection implements InputConnection, InputLog {
   }
 
   @Override
-  public void giveWay() {
-    givesWay = true;
-    parts.forEach(part -> part.connection.giveWay());
+  public void fetchAs(FetchPriority newPriority) {
+    priority = newPriority;
+    parts.forEach(part -> part.connection.fetchAs(priority));
   }
 
   @Override

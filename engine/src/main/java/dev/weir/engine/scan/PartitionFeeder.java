@@ -1,5 +1,6 @@
 package dev.weir.engine.scan;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
@@ -57,7 +58,7 @@ final class PartitionFeeder implements AutoCloseable {
   /** It gives up on a read when it has tried for {@code patienceMs} without getting anywhere. */
   PartitionFeeder(InputSource source, Job job, long patienceMs) {
     input = source.connect();
-    input.giveWay();
+    input.fetchAs(FetchPriority.SPARE);
     log = input.log();
 
     forewarning = Decoders.forewarning(job);

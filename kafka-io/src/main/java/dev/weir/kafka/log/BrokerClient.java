@@ -1,5 +1,6 @@
 package dev.weir.kafka.log;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.connect.PatientSelector;
@@ -114,7 +115,7 @@ public final class BrokerClient implements AutoCloseable {
   private final Set<Node> askedInDoubt = new HashSet<>();
   private final List<BooleanSupplier> deferred = new ArrayList<>();
   private Arriving handled;
-  private boolean givesWay;
+  private FetchPriority priority = FetchPriority.LIVE;
   private long doubtedMs;
   private int leadersVersion = -1;
 
@@ -471,15 +472,13 @@ public final class BrokerClient implements AutoCloseable {
     return FetchGate.OF_THIS_PROCESS.quotas(Time.SYSTEM.hiResClockMs());
   }
 
-  /**
-   * From now on its fetches use only the room that others leave, under a quota or on a slow link.
-   */
-  public void giveWay() {
-    givesWay = true;
+  /** Says what its fetches of input are for from now on, those that are waiting included. */
+  public void fetchAs(FetchPriority newPriority) {
+    priority = newPriority;
   }
 
-  boolean givesWay() {
-    return givesWay;
+  FetchPriority priority() {
+    return priority;
   }
 
   /** See {@link FetchGate#keepClear}. */

@@ -1,5 +1,6 @@
 package dev.weir.kafka.log;
 
+import dev.weir.core.fetch.FetchPriority;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -8,6 +9,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * The one limit on a process's bytes of input in flight. A fetch waits until there is room for it
@@ -23,23 +25,42 @@ final class FetchGate {
   static final class Fetch {
     private final String broker;
     private final int wantedBytes;
-    private boolean givesWay;
+    private final Supplier<FetchPriority> priority;
+    private Turn turn = Turn.ORDINARY;
+    private long batchBytes;
     private long firstAskedMs;
     private long askedMs;
     private double expectedBytes;
     private double reservedBytes;
     private Delivery before;
 
-    /**
-     * Describes a fetch.
-     *
-     * @param givesWay whether it waits, for some seconds, for room that other fetches leave
-     */
-    Fetch(String broker, int wantedBytes, boolean givesWay) {
+    /** Its priority may change while it waits. Only the thread that asks for it reads that. */
+    Fetch(String broker, int wantedBytes, Supplier<FetchPriority> priority) {
       this.broker = broker;
       this.wantedBytes = wantedBytes;
-      this.givesWay = givesWay;
+      this.priority = priority;
     }
+
+    private boolean isLive() {
+      return priority.get() == FetchPriority.CLOSING || priority.get() == FetchPriority.LIVE;
+    }
+
+    private boolean givesWay() {
+      return turn == Turn.GIVES_WAY;
+    }
+
+    /** Says how large its batches are likely to be. */
+    Fetch inBatchesOf(long bytes) {
+      batchBytes = bytes;
+      return this;
+    }
+  }
+
+  /** The order in which waiting fetches are admitted. */
+  private enum Turn {
+    URGENT,
+    ORDINARY,
+    GIVES_WAY
   }
 
   /** All the bytes that had arrived by some time. */
@@ -49,6 +70,9 @@ final class FetchGate {
     final FetchQuota quota;
     long liveBytes;
     long heldBackMs = Long.MIN_VALUE / 2;
+
+    /** Until then, fetches that are not live have had their {@link #SIDE_SHARE}. */
+    long sideSpentUntilMs = Long.MIN_VALUE / 2;
 
     /** Its last response, if that was larger than asked for: a broker sends at least one batch. */
     long batchBytes;
@@ -61,8 +85,26 @@ final class FetchGate {
   /** A fetch waits for this share of a limit, since each costs a request and part of a batch. */
   private static final double LEAST_SHARE = 0.45;
 
+  /**
+   * With a quota's room for fewer batches, a fetch asks for one byte, and so gets exactly one batch.
+   * Any other limit cuts a last batch short, which is charged for and is of no use.
+   */
+  private static final int FEW_BATCHES = 4;
+
   /** One that gives way waits until this share of a quota's limit has gone unused. */
   private static final double UNUSED_SHARE = 0.95;
+
+  /**
+   * The most of a quota that counts and recounts take from live reading. Each window that misses
+   * input calls for both, so with no limit they would make the next one miss input too.
+   */
+  private static final double SIDE_SHARE = 0.1;
+
+  /** They may save that share up for this long, since a count needs it all just before a cutoff. */
+  private static final long SIDE_SAVINGS_MS = 5000;
+
+  /** An urgent fetch may spend this far ahead. A broker counts over eleven seconds. */
+  private static final long OVERDRAFT_MS = 700;
 
   /** Neither a frozen broker nor a busy thread holds the others up for longer. */
   private static final long LONGEST_RESERVATION_MS = 500;
@@ -89,7 +131,7 @@ final class FetchGate {
   synchronized OptionalInt admit(Fetch fetch, long nowMs) {
     fetch.askedMs = nowMs;
     fetch.firstAskedMs = waiting.add(fetch) ? nowMs : fetch.firstAskedMs;
-    fetch.givesWay &= nowMs - fetch.firstAskedMs < LONGEST_GIVING_WAY_MS;
+    fetch.turn = turnOf(fetch, nowMs);
     waiting.removeIf(each -> nowMs - each.askedMs > ABANDONED_MS);
     inFlight.removeIf(each -> nowMs - each.askedMs >= LONGEST_RESERVATION_MS);
     Broker broker = brokerAt(fetch.broker, nowMs);
@@ -99,6 +141,7 @@ final class FetchGate {
     if (room <= 0 || (Double.isFinite(room) && !isNext(fetch, nowMs))) {
       return OptionalInt.empty();
     }
+    room = underQuota < FEW_BATCHES * (double) fetch.batchBytes ? 1 : room;
     fetch.expectedBytes = Math.min(fetch.wantedBytes, Math.ceil(room));
     fetch.reservedBytes = Math.max(fetch.expectedBytes, (double) broker.batchBytes);
     delivered = inFlight.isEmpty() ? new Delivery(delivered.bytes(), nowMs) : delivered;
@@ -106,6 +149,17 @@ final class FetchGate {
     waiting.remove(fetch);
     inFlight.add(fetch);
     return OptionalInt.of((int) Math.ceil(room));
+  }
+
+  private Turn turnOf(Fetch fetch, long nowMs) {
+    boolean hasShare = nowMs >= brokerAt(fetch.broker, nowMs).sideSpentUntilMs;
+    boolean hasWaited = nowMs - fetch.firstAskedMs >= LONGEST_GIVING_WAY_MS;
+    return switch (fetch.priority.get()) {
+      case CLOSING -> Turn.URGENT;
+      case LIVE -> Turn.ORDINARY;
+      case COUNTING -> hasShare ? Turn.URGENT : Turn.GIVES_WAY;
+      case SPARE -> hasShare && hasWaited ? Turn.ORDINARY : Turn.GIVES_WAY;
+    };
   }
 
   /** None, if it is too little to be worth a fetch. */
@@ -116,10 +170,12 @@ final class FetchGate {
     for (Fetch other : inFlight) {
       room -= other.broker.equals(fetch.broker) ? other.reservedBytes : 0;
     }
-    if (fetch.givesWay) {
-      return room >= UNUSED_SHARE * limit ? LEAST_SHARE * limit : 0;
-    }
-    return room >= Math.min(fetch.wantedBytes, LEAST_SHARE * limit) ? room : 0;
+    double least = LEAST_SHARE * limit;
+    return switch (fetch.turn) {
+      case URGENT -> room > -OVERDRAFT_MS * quota.pacePerMs(nowMs) ? Math.max(room, least) : 0;
+      case ORDINARY -> room >= Math.min(fetch.wantedBytes, least) ? room : 0;
+      case GIVES_WAY -> room >= UNUSED_SHARE * limit ? least : 0;
+    };
   }
 
   /** Beside others a fetch takes half the limit, so that one's round trip overlaps a transfer. */
@@ -131,21 +187,19 @@ final class FetchGate {
     }
     double batchBytes = (double) brokerAt(fetch.broker, nowMs).batchBytes;
     double least = Math.max(batchBytes, Math.min(fetch.wantedBytes, LEAST_SHARE * limit));
-    boolean yields = fetch.givesWay && Double.isFinite(limit) && nowMs - behindMs < BEHIND_LASTS_MS;
+    boolean yields = fetch.givesWay() && Double.isFinite(limit) && nowMs - behindMs < BEHIND_LASTS_MS;
     if (yields || link.isResting(nowMs) || (room < least && !inFlight.isEmpty())) {
       return 0;
     }
     return inFlight.isEmpty() && waiting.size() == 1 ? room : Math.min(room, limit / 2);
   }
 
-  /**
-   * Of the fetches that want the same room, the oldest goes first, and those that give way last.
-   */
+  /** Fetches that want the same room go by their {@link Turn}, and then by age. */
   private boolean isNext(Fetch fetch, long nowMs) {
     boolean isOlder = true;
     for (Fetch other : waiting) {
       isOlder &= other != fetch;
-      boolean goesFirst = other.givesWay == fetch.givesWay ? isOlder : fetch.givesWay;
+      boolean goesFirst = other.turn == fetch.turn ? isOlder : other.turn.compareTo(fetch.turn) < 0;
       boolean competes =
           other.broker.equals(fetch.broker)
               || (Double.isFinite(link.limit(nowMs)) && roomUnderQuota(other, nowMs) > 0);
@@ -163,10 +217,16 @@ final class FetchGate {
     double sinceMs = (double) Math.max(1, nowMs - fetch.before.timeMs());
     link.arrived(response, (double) (delivered.bytes() - fetch.before.bytes()) / sinceMs, nowMs);
     Broker broker = brokerAt(fetch.broker, nowMs);
-    broker.liveBytes += fetch.givesWay ? 0 : response.bytes();
+    broker.liveBytes += fetch.givesWay() ? 0 : response.bytes();
+    if (!fetch.isLive() && !fetch.givesWay()) {
+      double worthMs = (double) response.bytes() / (SIDE_SHARE * broker.quota.pacePerMs(nowMs));
+      broker.sideSpentUntilMs =
+          Math.max(broker.sideSpentUntilMs, nowMs - SIDE_SAVINGS_MS)
+              + Math.min(SIDE_SAVINGS_MS, (long) worthMs);
+    }
     boolean isFull = (double) response.bytes() > 0.9 * fetch.expectedBytes;
     behindMs =
-        isFull && !fetch.givesWay && fetch.wantedBytes >= LEAST_READ_BYTES ? nowMs : behindMs;
+        isFull && fetch.isLive() && fetch.wantedBytes >= LEAST_READ_BYTES ? nowMs : behindMs;
     if (response.bytes() > 0) {
       boolean isOver = response.bytes() > fetch.expectedBytes;
       broker.batchBytes = isOver ? response.bytes() : 0;

@@ -46,6 +46,7 @@ public final class Fetcher {
   private final RecordIterator iterator = new RecordIterator();
   private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
   private final Map<String, FetchShare> shares = new HashMap<>();
+  private long usualBatchBytes;
 
   public Fetcher(BrokerClient brokers) {
     this(brokers, IsolationLevel.READ_COMMITTED, true);
@@ -90,7 +91,9 @@ public final class Fetcher {
       return;
     }
     long wanted = Math.min(limit.bytes(), 1 + wants.stream().mapToLong(Want::mostBytes).sum());
-    var fetch = new FetchGate.Fetch(addressOf(broker), (int) wanted, brokers.givesWay());
+    var fetch =
+        new FetchGate.Fetch(addressOf(broker), (int) wanted, brokers::priority)
+            .inBatchesOf(usualBatchBytes);
     Consumer<FetchTiming> meter =
         timing -> {
           sizer.accept(timing);
@@ -206,7 +209,11 @@ public final class Fetcher {
     } else if (FetchResponse.isDivergingEpoch(data)) {
       return new Fetched<>(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
     }
-    return read(data, iterator);
+    Fetched<FetchedBatch> fetched = read(data, iterator);
+    if (!fetched.batches().isEmpty()) {
+      usualBatchBytes += (fetched.batches().get(0).bytes() - usualBatchBytes) / 4;
+    }
+    return fetched;
   }
 
   /** Splits a partition's bytes into batches. The last may have been cut short, and is left out. */

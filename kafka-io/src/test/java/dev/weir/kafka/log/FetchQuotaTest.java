@@ -2,10 +2,12 @@ package dev.weir.kafka.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.kafka.log.FetchGate.Fetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.common.metrics.MetricConfig;
 import org.apache.kafka.common.metrics.stats.Rate;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class FetchQuotaTest {
   /** One connection, which fetches as fast as its gate and the broker let it. */
   private final class Client {
     final FetchGate gate;
-    boolean givesWay;
+    FetchPriority priority = FetchPriority.LIVE;
     double arrivingPerMs;
     double backlog;
     long fetched;
@@ -53,7 +55,7 @@ class FetchQuotaTest {
         ask(FETCH_BYTES);
         return;
       }
-      fetch = fetch == null ? new Fetch(BROKER, FETCH_BYTES, givesWay) : fetch;
+      fetch = fetch == null ? new Fetch(BROKER, FETCH_BYTES, () -> priority) : fetch;
       gate.admit(fetch, nowMs)
           .ifPresent(
               bytes -> {
@@ -145,11 +147,51 @@ class FetchQuotaTest {
     live.arrivingPerMs = 2500;
     live.backlog = 0;
     Client recount = connect(live.gate, ENDLESS);
-    recount.givesWay = true;
+    recount.priority = FetchPriority.SPARE;
     run(120);
 
     assertThat(live.backlog / live.arrivingPerMs).isLessThan(200);
     assertThat(recount.fetched / 120e3).isGreaterThan(500);
+  }
+
+  @Test
+  void countsOfUnreadInputGetATenthOfAQuotaHoweverManyThereAre() {
+    Client live = connect(new FetchGate(), 10_000);
+    run(30);
+    List<Client> counts = Stream.generate(() -> connect(live.gate, ENDLESS)).limit(4).toList();
+    counts.forEach(count -> count.priority = FetchPriority.COUNTING);
+    run(120);
+
+    double counted = (double) counts.stream().mapToLong(count -> count.fetched).sum();
+    assertThat(counted / (counted + (double) live.fetched)).isBetween(0.05, 0.15);
+  }
+
+  @Test
+  void aCloseBorrowsFromTheNextMomentAndPaysItBack() {
+    Client live = connect(new FetchGate(), 3000);
+    run(20);
+    live.arrivingPerMs = 10_000;
+    run(20);
+
+    live.priority = FetchPriority.CLOSING;
+    run(1);
+    long atClose = live.fetched;
+    live.priority = FetchPriority.LIVE;
+    run(1);
+
+    assertThat(atClose / 1e3).isGreaterThan(1.3 * quotaPerMs);
+    assertThat((atClose + live.fetched) / 2e3).isLessThan(quotaPerMs);
+  }
+
+  @Test
+  void withRoomForOnlyAFewBatchesAFetchAsksForExactlyOne() {
+    Client live = connect(new FetchGate(), 10_000);
+    run(30);
+    Fetch fetch = new Fetch(BROKER, FETCH_BYTES, () -> FetchPriority.LIVE);
+
+    assertThat(live.gate.admit(fetch.inBatchesOf(500_000), nowMs + 1000)).hasValue(1);
+    assertThat(live.gate.admit(fetch.inBatchesOf(16_000), nowMs + 2000).orElseThrow())
+        .isGreaterThan(500_000);
   }
 
   @Test
@@ -192,7 +234,7 @@ class FetchQuotaTest {
     run(30);
 
     assertThat(reader.gate.quotas(nowMs)).containsOnlyKeys(BROKER);
-    assertThat(reader.gate.admit(new Fetch("other:9092", FETCH_BYTES, false), nowMs))
+    assertThat(reader.gate.admit(new Fetch("other:9092", FETCH_BYTES, () -> FetchPriority.LIVE), nowMs))
         .hasValue(Integer.MAX_VALUE);
   }
 

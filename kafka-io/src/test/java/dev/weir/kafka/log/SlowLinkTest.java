@@ -2,6 +2,7 @@ package dev.weir.kafka.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.kafka.log.FetchGate.Fetch;
 import java.util.List;
 import java.util.OptionalInt;
@@ -40,7 +41,7 @@ class SlowLinkTest {
         fetch = null;
       }
       if (coming == null) {
-        fetch = fetch == null ? new Fetch(broker, FETCH_BYTES, false) : fetch;
+        fetch = fetch == null ? new Fetch(broker, FETCH_BYTES, () -> FetchPriority.LIVE) : fetch;
         gate.admit(fetch, nowMs).ifPresent(this::send);
       }
     }
@@ -133,12 +134,12 @@ class SlowLinkTest {
   @Test
   void aRecountWaitsWhileLiveReadingIsBehind() {
     cross(TRICKLING);
-    Fetch live = new Fetch("broker", FETCH_BYTES, false);
+    Fetch live = new Fetch("broker", FETCH_BYTES, () -> FetchPriority.LIVE);
     int bytes = gate.admit(live, nowMs).orElseThrow();
     nowMs += 100;
     gate.arrived(live, new FetchTiming(bytes, 1, 99, 0), nowMs);
 
-    Fetch recount = new Fetch("broker", FETCH_BYTES, true);
+    Fetch recount = new Fetch("broker", FETCH_BYTES, () -> FetchPriority.SPARE);
     assertThat(gate.admit(recount, nowMs)).isEmpty();
     assertThat(gate.admit(recount, nowMs + 500)).isPresent();
   }
@@ -157,7 +158,7 @@ class SlowLinkTest {
   void aLinkThatHasRecoveredIsFreeAgainAfterAFewFetches() {
     arrive(TRICKLING);
     for (int i = 0; i < 8; i++) {
-      Fetch fetch = new Fetch("broker", FETCH_BYTES, false);
+      Fetch fetch = new Fetch("broker", FETCH_BYTES, () -> FetchPriority.LIVE);
       int bytes = gate.admit(fetch, nowMs).orElseThrow();
       nowMs += 2;
       gate.arrived(fetch, new FetchTiming(bytes, 1, 1, 0), nowMs);
@@ -170,7 +171,7 @@ class SlowLinkTest {
   @Test
   void onlyTheFirstFetchOnALinkThatHasJustSlowedIsLarge() {
     arrive(new FetchTiming(1_000_000, 1, 5, 0));
-    Fetch first = new Fetch("broker", FETCH_BYTES, false);
+    Fetch first = new Fetch("broker", FETCH_BYTES, () -> FetchPriority.LIVE);
     assertThat(gate.admit(first, nowMs)).hasValue(Integer.MAX_VALUE);
 
     FetchTiming slowed = new FetchTiming(300_000, 1, 300_000 / bytesPerMs, 0);
@@ -207,13 +208,13 @@ class SlowLinkTest {
 
   private void arriveAfter(long passedMs, FetchTiming response) {
     gate.answeredIn(roundTripMs);
-    Fetch fetch = new Fetch("broker", Integer.MAX_VALUE, false);
+    Fetch fetch = new Fetch("broker", Integer.MAX_VALUE, () -> FetchPriority.LIVE);
     assertThat(gate.admit(fetch, nowMs)).isPresent();
     nowMs += passedMs;
     gate.arrived(fetch, response, nowMs);
   }
 
   private OptionalInt admit() {
-    return gate.admit(new Fetch("broker", FETCH_BYTES, false), nowMs);
+    return gate.admit(new Fetch("broker", FETCH_BYTES, () -> FetchPriority.LIVE), nowMs);
   }
 }

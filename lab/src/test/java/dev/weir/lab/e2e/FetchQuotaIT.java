@@ -14,34 +14,21 @@ import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchQuotaIT {
 
   private static final double QUOTA_BYTES_PER_SECOND = 300_000;
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: QUOTA-3, with brokers' stamps a node takes minutes to shed to a quota",
-      withExceptions = AssertionError.class)
-  void aNodeShedsToAQuotaWithinAMinuteOnATopicThatBrokersStamp(@TempDir Path folder)
+  @ParameterizedTest
+  @ValueSource(strings = {"LogAppendTime", "CreateTime"})
+  void aNodeLearnsAQuotaNamesItAndShedsToFit(String timestampType, @TempDir Path folder)
       throws Exception {
     try (Site site = new Site(folder, "8s");
         Admin admin = site.kafka().admin()) {
-      var unused = learnAQuota(site, admin, "LogAppendTime", "batch.size=16384");
-
-      var windows = site.awaitWindowsPast(System.currentTimeMillis() + 22 * Site.WINDOW_MS);
-
-      assertThat(windows.subList(windows.size() - 5, windows.size()))
-          .allMatch(FetchQuotaIT::isShedInTime);
-    }
-  }
-
-  @Test
-  void aNodeLearnsAQuotaNamesItAndShedsToFit(@TempDir Path folder) throws Exception {
-    try (Site site = new Site(folder, "8s");
-        Admin admin = site.kafka().admin()) {
-      ChildProcess node = learnAQuota(site, admin, "CreateTime", "batch.size=16384");
+      ChildProcess node = learnAQuota(site, admin, timestampType, "batch.size=16384");
       long learntMs = System.currentTimeMillis();
       site.awaitWindows(
           windows ->
