@@ -74,8 +74,8 @@ final class LoadShedder {
 
   /**
    * The same limit where a whole batch of each partition could take a reader past the cutoff: in a
-   * job that decodes every event that it reads, or when overdue under a quota. So short a run seldom
-   * lies in two batches.
+   * job that decodes every event that it reads, or when overdue under a quota. So short a run
+   * seldom lies in two batches.
    */
   private static final double LEAST_BATCHES_IF_DEAR = 0.25;
 
@@ -100,6 +100,7 @@ final class LoadShedder {
   private boolean decodesAll = true;
   private boolean mayDecodeAll = true;
   private boolean clusterHasRoom;
+  private long roomSinceMs;
   private boolean isPaced;
   private long skippedMs = Long.MIN_VALUE / 2;
   private double roundMs;
@@ -138,7 +139,8 @@ final class LoadShedder {
   }
 
   /** Tells it whether all readers together can read everything, its own backlog included. */
-  void clusterHasRoom(boolean hasRoom) {
+  void clusterHasRoom(boolean hasRoom, long nowMs) {
+    roomSinceMs = clusterHasRoom ? Math.min(roomSinceMs, nowMs) : nowMs;
     clusterHasRoom = hasRoom;
   }
 
@@ -152,9 +154,14 @@ final class LoadShedder {
     return clusterHasRoom() && fixedDueMs == null;
   }
 
-  /** Whether a cursor puts off skipping, since the cluster has room and there is time to use it. */
+  /**
+   * Whether a cursor puts off skipping, since the cluster has room and there is time to use it.
+   * Room that comes at a close was reckoned for the next window, and says nothing of this one.
+   */
   boolean countsOnHelp(PartitionCursor cursor, long nowMs) {
-    return clusterHasRoom() && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
+    return clusterHasRoom()
+        && roomSinceMs < cursor.windowEndMs() - rescueTimes.loanTakesMs()
+        && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
   }
 
   /**

@@ -288,7 +288,7 @@ public final class Reader {
   public void borrow(List<LentRange> ranges, boolean clusterHasRoom, long nowMs) {
     helping.borrow(ranges, nowMs);
     List.of(live, helping.rescue, helping.borrowed)
-        .forEach(group -> group.shedder().clusterHasRoom(clusterHasRoom));
+        .forEach(group -> group.shedder().clusterHasRoom(clusterHasRoom, nowMs));
   }
 
   /**
@@ -342,7 +342,8 @@ public final class Reader {
             && (isSpare || nowMs - late.deliveredMs() > trickleMs);
     // Windows that a trailing partition has passed over are not worth trailing again for.
     long owedBeforeMs = isSpare ? Long.MAX_VALUE : schedule.liveWindow(nowMs);
-    late.choose(c -> isLatesTurn && c.windowMs() < owedBeforeMs, roundMs / (isSpare ? 2 : 4), nowMs);
+    late.choose(
+        c -> isLatesTurn && c.windowMs() < owedBeforeMs, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
   }
 

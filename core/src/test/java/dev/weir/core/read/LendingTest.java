@@ -121,6 +121,19 @@ class LendingTest {
     assertThat(own.mayLend()).isFalse();
   }
 
+  @Test
+  void roomThatComesOnlyAtTheCloseIsNoReasonToStopSkipping() {
+    LoadShedder shedder = owner.cursorGroups().get(0).shedder();
+    owner.borrow(List.of(), true, NOW_MS - 2000);
+    owner.borrow(List.of(), true, NOW_MS);
+    assertThat(shedder.countsOnHelp(own, NOW_MS + 100)).isTrue();
+
+    owner.borrow(List.of(), false, NOW_MS);
+    owner.borrow(List.of(), true, NOW_MS + 100);
+
+    assertThat(shedder.countsOnHelp(own, NOW_MS + 100)).isFalse();
+  }
+
   private LentRange sent(LentRange range) {
     owner.cursorGroups().get(0).sendAll();
     return range;

@@ -1,7 +1,7 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.fetch.FetchPriority;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Place;

@@ -86,8 +86,8 @@ final class FetchGate {
   private static final double LEAST_SHARE = 0.45;
 
   /**
-   * With a quota's room for fewer batches, a fetch asks for one byte, and so gets exactly one batch.
-   * Any other limit cuts a last batch short, which is charged for and is of no use.
+   * With a quota's room for fewer batches, a fetch asks for one byte, and so gets exactly one
+   * batch. Any other limit cuts a last batch short, which is charged for and is of no use.
    */
   private static final int FEW_BATCHES = 4;
 
@@ -187,7 +187,8 @@ final class FetchGate {
     }
     double batchBytes = (double) brokerAt(fetch.broker, nowMs).batchBytes;
     double least = Math.max(batchBytes, Math.min(fetch.wantedBytes, LEAST_SHARE * limit));
-    boolean yields = fetch.givesWay() && Double.isFinite(limit) && nowMs - behindMs < BEHIND_LASTS_MS;
+    boolean yields =
+        fetch.givesWay() && Double.isFinite(limit) && nowMs - behindMs < BEHIND_LASTS_MS;
     if (yields || link.isResting(nowMs) || (room < least && !inFlight.isEmpty())) {
       return 0;
     }
@@ -225,8 +226,7 @@ final class FetchGate {
               + Math.min(SIDE_SAVINGS_MS, (long) worthMs);
     }
     boolean isFull = (double) response.bytes() > 0.9 * fetch.expectedBytes;
-    behindMs =
-        isFull && fetch.isLive() && fetch.wantedBytes >= LEAST_READ_BYTES ? nowMs : behindMs;
+    behindMs = isFull && fetch.isLive() && fetch.wantedBytes >= LEAST_READ_BYTES ? nowMs : behindMs;
     if (response.bytes() > 0) {
       boolean isOver = response.bytes() > fetch.expectedBytes;
       broker.batchBytes = isOver ? response.bytes() : 0;

@@ -234,7 +234,9 @@ class FetchQuotaTest {
     run(30);
 
     assertThat(reader.gate.quotas(nowMs)).containsOnlyKeys(BROKER);
-    assertThat(reader.gate.admit(new Fetch("other:9092", FETCH_BYTES, () -> FetchPriority.LIVE), nowMs))
+    assertThat(
+            reader.gate.admit(
+                new Fetch("other:9092", FETCH_BYTES, () -> FetchPriority.LIVE), nowMs))
         .hasValue(Integer.MAX_VALUE);
   }
 
