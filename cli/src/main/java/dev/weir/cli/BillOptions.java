@@ -94,6 +94,11 @@ final class BillOptions {
       System.err.println(
           "weir: The query was edited in this time. Its columns are computed as in the last window.");
     }
+    if (totals.stream().anyMatch(ExactTotals::hasSketches)) {
+      System.err.println(
+          "weir: Every event was read, but percentiles are within 0.8% and distinct counts within"
+              + " 2.6% at 95%, since they come from sketches.");
+    }
     noteLeftOut(bill.leftOut());
     return BillCsv.print(bill, totals, System.out) ? 0 : 1;
   }

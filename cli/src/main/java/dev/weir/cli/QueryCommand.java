@@ -132,7 +132,7 @@ final class QueryCommand implements Callable<Integer> {
       }
       AdHocAnswer answer = read(kafka, input, query, located, limitMs);
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
-      explain(answer);
+      explain(query, answer);
       return isPrinted ? 0 : 1;
     }
   }
@@ -193,9 +193,10 @@ final class QueryCommand implements Callable<Integer> {
     return ManagementFactory.getRuntimeMXBean().getUptime();
   }
 
-  private void explain(AdHocAnswer answer) {
+  private void explain(AdHocQuery query, AdHocAnswer answer) {
     if (answer.isExact()) {
-      note(String.format(Locale.ROOT, "Exact, from all %,d events.", answer.events()));
+      String but = query.sums().hasSketches() ? " but for the error of sketches" : "";
+      note(String.format(Locale.ROOT, "Exact%s, from all %,d events.", but, answer.events()));
     } else {
       note(
           String.format(

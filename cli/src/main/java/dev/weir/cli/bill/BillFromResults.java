@@ -31,7 +31,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
@@ -87,9 +86,9 @@ public record BillFromResults(
     var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
     List<Field> fields = bill.groupFields();
     double[] sizes = new double[aggregates.size()];
-    BiConsumer<GroupKeyValues, double[]> add =
-        (group, units) -> {
-          stored.addSums(held(fields, group), aggregates, units);
+    ExactSums.Receiver add =
+        (group, units, sketches) -> {
+          stored.addSums(held(fields, group), aggregates, units, sketches);
           Arrays.setAll(sizes, i -> sizes[i] + (Double.isNaN(units[i]) ? 0 : Math.abs(units[i])));
         };
     if (!exact.forEachGroup(add)) {

@@ -23,7 +23,11 @@ import org.apache.commons.math3.distribution.TDistribution;
 final class RoundBounds {
 
   /** How much has been read. */
-  record Sample(long rounds, long ofRounds, long unreadOffsets, int blocksInARound) {}
+  record Sample(long rounds, long ofRounds, long unreadOffsets, int blocksInARound) {
+    double unreadPerRead() {
+      return (double) (ofRounds - rounds) / (double) rounds;
+    }
+  }
 
   /** With fewer rounds, or fewer values among all groups, nothing is learned. */
   private static final int LEAST_EVIDENCE = 20;
@@ -76,11 +80,7 @@ final class RoundBounds {
     double n = (double) sample.rounds();
     double level = new NormalDistribution(null, 0, 1).cumulativeProbability(constants.z());
     double t = new TDistribution(null, n - 1).inverseCumulativeProbability(level) / constants.z();
-    return t * t * unreadPerRead() * (double) sample.ofRounds() / (n - 1);
-  }
-
-  private double unreadPerRead() {
-    return (double) (sample.ofRounds() - sample.rounds()) / (double) sample.rounds();
+    return t * t * sample.unreadPerRead() * (double) sample.ofRounds() / (n - 1);
   }
 
   private void learnFrom(List<RoundMoments> groups) {
@@ -106,7 +106,7 @@ final class RoundBounds {
   Bound of(RoundMoments group) {
     return switch (aggregate.kind()) {
       case SUM -> ofSum(group);
-      case PERCENTILE, DISTINCT -> new Bound(Double.NaN, Bound.NO_LOW, Double.POSITIVE_INFINITY);
+      case PERCENTILE, DISTINCT -> throw new IllegalStateException("A sketch has no moments");
       case MIN -> ofExtreme(group.least, least, group.hasValue() ? group.least : most);
       case MAX -> ofExtreme(group.most, group.hasValue() ? group.most : least, most);
     };
@@ -125,12 +125,12 @@ final class RoundBounds {
   }
 
   private Bound ofSum(RoundMoments group) {
-    double estimate = group.sum * (1 + unreadPerRead());
+    double estimate = group.sum * (1 + sample.unreadPerRead());
     double unread = (double) sample.unreadOffsets();
     double low = group.sum + unread * Math.min(0, least);
     double high = group.sum + unread * Math.max(0, most);
     if (isLearned) {
-      double reach = reachOf(group) * unreadPerRead();
+      double reach = reachOf(group) * sample.unreadPerRead();
       double own = group.spread(sample.rounds());
       double suggested = Math.max(own, spread * group.size / size) + outlierSquaresOfAGroup;
       double below = least < 0 ? suggested : own;

@@ -1,11 +1,14 @@
 package dev.weir.core.adhoc;
 
+import dev.weir.core.aggregate.AggregateFunction;
+import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.recount.EventTiming;
+import dev.weir.core.recount.ExactGroup;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sample.EventBatch;
 import java.math.BigDecimal;
@@ -55,6 +58,11 @@ public final class RoundSums {
     }
   }
 
+  /** Call it first if the sums may be part of an estimate. Each round needs its own number. */
+  public void beginDraw(long round) {
+    totals.beginDraw(round);
+  }
+
   /**
    * Says which block the next batches are of.
    *
@@ -94,22 +102,32 @@ public final class RoundSums {
   }
 
   /** By period and group, each aggregate in whole units, or null. */
-  SortedMap<AdHocQuery.Period, Map<List<String>, List<BigDecimal>>> byPeriod() {
-    SortedMap<AdHocQuery.Period, Map<List<String>, List<BigDecimal>>> all = new TreeMap<>(IN_ORDER);
+  SortedMap<AdHocQuery.Period, Map<List<String>, ExactGroup>> byPeriod() {
+    SortedMap<AdHocQuery.Period, Map<List<String>, ExactGroup>> all = new TreeMap<>(IN_ORDER);
     query.periodsOf(classes).forEach(period -> all.computeIfAbsent(period, this::sumsIn));
     return all;
   }
 
-  private Map<List<String>, List<BigDecimal>> sumsIn(AdHocQuery.Period period) {
-    Map<List<String>, List<BigDecimal>> sums = new GroupMap<>();
-    totals.forEachRow(period.classes(), sums::put);
+  private Map<List<String>, ExactGroup> sumsIn(AdHocQuery.Period period) {
+    Map<List<String>, ExactGroup> sums = new GroupMap<>();
+    totals.forEachGroup(period.classes(), sums::put);
     if (query.isGrandTotal() && sums.isEmpty()) {
-      sums.put(
-          List.of(),
-          query.aggregates().stream()
-              .map(each -> each.field() == Aggregate.COUNT ? BigDecimal.ZERO : null)
-              .toList());
+      sums.put(List.of(), withoutEvents());
     }
     return sums;
+  }
+
+  private ExactGroup withoutEvents() {
+    List<StateColumn> columns =
+        query.aggregates().stream().map(each -> AggregateFunction.of(each).newState()).toList();
+    columns.forEach(column -> column.reserve(1));
+    return new ExactGroup(
+        query.aggregates().stream().map(each -> isCount(each) ? BigDecimal.ZERO : null).toList(),
+        columns,
+        0);
+  }
+
+  private static boolean isCount(Aggregate aggregate) {
+    return aggregate.field() == Aggregate.COUNT || aggregate.kind() == Aggregate.Kind.DISTINCT;
   }
 }

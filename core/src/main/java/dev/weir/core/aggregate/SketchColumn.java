@@ -22,6 +22,11 @@ public final class SketchColumn implements StateColumn {
   private Sketch[] sketches = {};
   private long sketchBytes;
 
+  /** Null unless it has items of some {@linkplain #beginDraw draw}. */
+  private SketchColumn drawn;
+
+  private long draw;
+
   public SketchColumn(Aggregate aggregate) {
     this.aggregate = aggregate;
   }
@@ -47,11 +52,31 @@ public final class SketchColumn implements StateColumn {
   public void add(int group, long item) {
     take(group).add(item);
     sketchBytes += sketches[group].heapBytes();
+    if (drawn != null) {
+      drawnWith(group).add(group, item, 1, draw);
+    }
+  }
+
+  /** Has the items from now on be {@link #drawn} as well, as one draw of a sample. */
+  public void beginDraw(long name) {
+    drawnWith(0);
+    draw = name;
+  }
+
+  /** A group's items of all draws, at {@linkplain Sketch#atOdds even odds}. */
+  public Sketch drawn(int group) {
+    return drawnWith(group).get(group);
+  }
+
+  private SketchColumn drawnWith(int group) {
+    drawn = drawn == null ? new SketchColumn(aggregate) : drawn;
+    drawn.reserve(group + 1);
+    return drawn;
   }
 
   /** As {@link Sketch#add(long, double, long)}. */
-  public void add(int group, long item, double odds, long draw) {
-    take(group).add(item, odds, draw);
+  public void add(int group, long item, double odds, long range) {
+    take(group).add(item, odds, range);
     sketchBytes += sketches[group].heapBytes();
   }
 
@@ -66,9 +91,16 @@ public final class SketchColumn implements StateColumn {
   public void merge(int group, StateColumn other, int itsGroup) {
     Sketch theirs = ((SketchColumn) other).sketches[itsGroup];
     if (theirs != null) {
-      take(group).merge(theirs);
-      sketchBytes += sketches[group].heapBytes();
+      merge(group, theirs);
     }
+    if (other instanceof SketchColumn its && its.drawn != null) {
+      drawnWith(group).merge(group, its.drawnWith(itsGroup), itsGroup);
+    }
+  }
+
+  public void merge(int group, Sketch more) {
+    take(group).merge(more);
+    sketchBytes += sketches[group].heapBytes();
   }
 
   /** It passes over the state of a group that is {@link GroupDictionary#ABSENT}. */
@@ -77,8 +109,7 @@ public final class SketchColumn implements StateColumn {
     for (int i = 0; i < count; i++) {
       Sketch read = in.flag() ? Sketch.read(in) : null;
       if (read != null && groups[i] != GroupDictionary.ABSENT) {
-        take(groups[i]).merge(read);
-        sketchBytes += sketches[groups[i]].heapBytes();
+        merge(groups[i], read);
       }
     }
   }
@@ -102,8 +133,12 @@ public final class SketchColumn implements StateColumn {
   /** All that a sketch knows is its estimate. */
   @Override
   public Optional<BigDecimal> exact(int group) {
+    return estimate(aggregate, get(group));
+  }
+
+  /** In whole units. */
+  public static Optional<BigDecimal> estimate(Aggregate aggregate, Sketch sketch) {
     double anyConfidence = 0.95;
-    Sketch sketch = get(group);
     Bound bound =
         sketch instanceof PercentileSketch values
             ? values.bound(aggregate.fraction(), anyConfidence, Long.MIN_VALUE, Long.MAX_VALUE)

@@ -1,15 +1,19 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowSpec;
+import dev.weir.core.recount.ExactGroup;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.sketch.Sketch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -136,16 +140,29 @@ public final class AdHocQuery {
     return composition.top().isPresent();
   }
 
-  /** One period's rows, from each group's {@link #sums}. */
-  public List<Row> exactRows(Map<List<String>, List<BigDecimal>> sums) {
-    List<Row> rows = new ArrayList<>();
-    columns
-        .rows(sums)
-        .forEach(
-            (group, values) ->
-                rows.add(
-                    new Row(group, values.stream().map(v -> new Value(v, v, v)).toList(), false)));
-    return rows;
+  /** In whole units. */
+  public Bound boundOf(Aggregate aggregate, Sketch sketch) {
+    return SketchBounds.bare(sketch, job(), Measure.of("", aggregate), confidenceOfSums());
+  }
+
+  /** One period's rows, from all of each group's events. Only sketches then have bounds. */
+  public List<Row> exactRows(Map<List<String>, ExactGroup> sums) {
+    List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
+    Query stated = composition.stated();
+    sums.forEach(
+        (group, its) -> {
+          var measures = stated.measures().stream().map(each -> value(each, its)).toList();
+          var row = new PostAggregateEvaluator(job(), stated.groupBy(), group, measures);
+          candidates.add(new HavingAndTopNSelector.Candidate(row, true));
+        });
+    return select(candidates, Optional.empty());
+  }
+
+  private ExactOrIntervalNumber value(Measure measure, ExactGroup group) {
+    return measure.numerator().isSketch()
+        ? ComputedColumns.value(
+            measure, each -> boundOf(each, group.sketch(aggregates().indexOf(each))))
+        : columns.value(measure, group.values());
   }
 
   /** The same from bounds. A row is left out only if they show that it does not qualify. */
@@ -154,12 +171,16 @@ public final class AdHocQuery {
     sums.forEach(
         (group, bounds) ->
             candidates.add(new HavingAndTopNSelector.Candidate(evaluator(group, bounds), true)));
+    return select(
+        candidates,
+        Optional.of(evaluator(null, ofUnseenGroup)).filter(any -> !groupFields().isEmpty()));
+  }
+
+  private List<Row> select(
+      List<HavingAndTopNSelector.Candidate> candidates, Optional<PostAggregateEvaluator> unseen) {
     List<Row> rows = new ArrayList<>();
     new HavingAndTopNSelector(composition)
-        .select(
-            candidates,
-            Optional.of(evaluator(null, ofUnseenGroup)).filter(any -> !groupFields().isEmpty()),
-            selected -> rows.add(rowOf(selected)));
+        .select(candidates, unseen, selected -> rows.add(rowOf(selected)));
     return rows;
   }
 
@@ -174,11 +195,17 @@ public final class AdHocQuery {
 
   private Row rowOf(HavingAndTopNSelector.Selected selected) {
     List<Value> values =
-        composition.columns().stream()
-            .map(column -> selected.value(column).toBound())
-            .map(b -> new Value(decimal(b.estimate()), decimal(b.low()), decimal(b.high())))
-            .toList();
+        composition.columns().stream().map(column -> shown(selected.value(column))).toList();
     return new Row(selected.row().group(), values, selected.uncertain());
+  }
+
+  private static Value shown(ExactOrIntervalNumber number) {
+    if (number.exact() != null) {
+      BigDecimal exact = ExactOrIntervalNumber.decimal(number.exact());
+      return new Value(exact, exact, exact);
+    }
+    Bound bound = number.toBound();
+    return new Value(decimal(bound.estimate()), decimal(bound.low()), decimal(bound.high()));
   }
 
   private static BigDecimal decimal(double value) {

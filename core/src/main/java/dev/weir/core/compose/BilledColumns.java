@@ -1,15 +1,19 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.aggregate.SketchBounds;
+import dev.weir.core.aggregate.SketchColumn;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.ExactGroup;
+import dev.weir.core.sketch.Sketch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,24 +91,26 @@ final class BilledColumns {
     return aggregates;
   }
 
-  /** Adds up two rows of such a query. */
-  List<BigDecimal> plus(List<BigDecimal> some, List<BigDecimal> more) {
+  /** Adds up one group's rows of such queries. */
+  List<BigDecimal> total(List<ExactGroup> rows) {
     return IntStream.range(0, aggregates.size())
-        .mapToObj(i -> plus(aggregates.get(i).kind(), some.get(i), more.get(i)))
+        .mapToObj(i -> total(rows, i).orElse(null))
         .toList();
   }
 
-  private static BigDecimal plus(Aggregate.Kind kind, BigDecimal one, BigDecimal other) {
-    if (one == null || other == null) {
-      return one == null ? other : one;
-    }
-    return switch (kind) {
-      case SUM -> one.add(other);
-      case MIN -> one.min(other);
-      case MAX -> one.max(other);
-      case PERCENTILE, DISTINCT ->
-          throw new SetupException(
-              "A percentile or a distinct count cannot be billed across a change of job. Bill each side apart.");
+  private Optional<BigDecimal> total(List<ExactGroup> rows, int index) {
+    Aggregate aggregate = aggregates.get(index);
+    Stream<BigDecimal> values =
+        rows.stream().map(row -> row.values().get(index)).filter(Objects::nonNull);
+    return switch (aggregate.kind()) {
+      case SUM -> values.reduce(BigDecimal::add);
+      case MIN -> values.reduce(BigDecimal::min);
+      case MAX -> values.reduce(BigDecimal::max);
+      case PERCENTILE, DISTINCT -> {
+        Sketch all = SketchBounds.newSketch(aggregate.kind());
+        rows.forEach(row -> all.merge(row.sketch(index)));
+        yield SketchColumn.estimate(aggregate, all);
+      }
     };
   }
 
@@ -133,7 +139,7 @@ final class BilledColumns {
   }
 
   /** A ratio stays a fraction, so that a column is rounded only once, as it is in a result. */
-  private ExactOrIntervalNumber value(Measure measure, List<BigDecimal> sums) {
+  ExactOrIntervalNumber value(Measure measure, List<BigDecimal> sums) {
     ExactOrIntervalNumber top = value(measure.numerator(), sums).times(measure.factor());
     return measure.denominator().map(d -> top.times(value(d, sums).reciprocal())).orElse(top);
   }

@@ -7,6 +7,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.recount.ExactGroup;
 import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -256,10 +257,13 @@ public final class ComposedWindowBill {
 
   private Map<List<String>, List<BigDecimal>> rows(
       List<ExactTotals> totals, LongPredicate classes) {
-    Map<List<String>, List<BigDecimal>> sums = new GroupMap<>();
+    Map<List<String>, List<ExactGroup>> parts = new GroupMap<>();
     for (ExactTotals part : totals) {
-      part.rows(classes).forEach((group, values) -> sums.merge(group, values, columns::plus));
+      part.forEachGroup(
+          classes, (group, its) -> parts.computeIfAbsent(group, g -> new ArrayList<>(1)).add(its));
     }
+    Map<List<String>, List<BigDecimal>> sums = new GroupMap<>();
+    parts.forEach((group, its) -> sums.put(group, columns.total(its)));
     return columns.rows(sums);
   }
 }

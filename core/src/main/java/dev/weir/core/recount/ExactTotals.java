@@ -6,6 +6,7 @@ import dev.weir.core.aggregate.AggregateFunction;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.aggregate.SketchBounds;
+import dev.weir.core.aggregate.SketchColumn;
 import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
@@ -17,6 +18,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sketch.Sketch;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -137,6 +139,19 @@ public final class ExactTotals {
     bySource.beginSource(source);
   }
 
+  /** See {@link SketchColumn#beginDraw}. */
+  public void beginDraw(long name) {
+    aggregates.stream().filter(Aggregate::isSketch).forEach(each -> sketches(each).beginDraw(name));
+  }
+
+  public boolean hasSketches() {
+    return query.hasSketches();
+  }
+
+  private SketchColumn sketches(Aggregate aggregate) {
+    return (SketchColumn) states.get(aggregates.indexOf(aggregate));
+  }
+
   /** Adds a batch of the pane that begins at a time. */
   public void add(long paneStartMs, EventBatch batch) {
     if (batch.events() > 0) {
@@ -232,12 +247,15 @@ public final class ExactTotals {
    * Adds a group's sums over events that were added up elsewhere.
    *
    * @param units of each of the sums that the query's measures name, or NaN for null
+   * @param sketches of those that are sketches, whose units are NaN
    */
-  public void addSums(List<String> group, List<Aggregate> sums, double[] units) {
+  public void addSums(
+      List<String> group, List<Aggregate> sums, double[] units, Map<Aggregate, Sketch> sketches) {
     event.setGroup(compiled.job().fields(), query.groupBy(), group);
     spellGroupKey(0);
     int key = keys.add(groupKey.array(), 0, groupKey.limit());
     states.forEach(state -> state.reserve(keys.size()));
+    sketches.forEach((aggregate, sketch) -> sketches(aggregate).merge(key, sketch));
     for (int i = 0; i < units.length; i++) {
       if (!Double.isNaN(units[i])) {
         states.get(aggregates.indexOf(sums.get(i))).add(key, (long) units[i]);
@@ -364,6 +382,10 @@ public final class ExactTotals {
   /** The same without holding them all. */
   public void forEachRow(
       LongPredicate classes, BiConsumer<List<String>, List<BigDecimal>> receiver) {
+    forEachGroup(classes, (group, its) -> receiver.accept(group, its.values()));
+  }
+
+  public void forEachGroup(LongPredicate classes, BiConsumer<List<String>, ExactGroup> receiver) {
     GroupNames names = keys.names();
     ByteBuffer spelled = ByteBuffer.wrap(names.buffer());
     GroupDictionary groups = new GroupDictionary();
@@ -374,13 +396,16 @@ public final class ExactTotals {
         addTo(added, groups.add(names.buffer(), names.start(key), length), key);
       }
     }
+    List<StateColumn> columns =
+        query.measures().stream().map(m -> added.get(aggregates.indexOf(m.numerator()))).toList();
     for (int number = 0; number < groups.size(); number++) {
       int group = number;
       Function<Aggregate, Optional<BigDecimal>> exact =
           each -> added.get(aggregates.indexOf(each)).exact(group);
       receiver.accept(
           valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
-          query.measures().stream().map(each -> value(each, exact)).toList());
+          new ExactGroup(
+              query.measures().stream().map(each -> value(each, exact)).toList(), columns, group));
     }
   }
 

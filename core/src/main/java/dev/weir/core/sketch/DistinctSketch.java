@@ -81,6 +81,11 @@ public final class DistinctSketch extends Sketch {
   }
 
   @Override
+  void reweigh(long weight) {
+    sampled.reweigh(weight);
+  }
+
+  @Override
   void mergeItems(Sketch other) {
     DistinctSketch its = (DistinctSketch) other;
     if (its.sampled != null) {

@@ -141,6 +141,12 @@ public final class PercentileSketch extends Sketch {
   }
 
   @Override
+  void reweigh(long weight) {
+    buckets.reweigh(2 * UNIT, UNIT + weight);
+    replicates.reweigh((double) weight / UNIT);
+  }
+
+  @Override
   void mergeItems(Sketch other) {
     PercentileSketch its = (PercentileSketch) other;
     buckets.addAll(its.buckets);

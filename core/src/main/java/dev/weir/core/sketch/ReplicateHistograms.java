@@ -55,10 +55,21 @@ final class ReplicateHistograms {
   }
 
   void add(int bucket, double odds, long range) {
-    long weight = Math.max(1, Math.round(UNIT * Math.sqrt(odds * (odds + 1))));
+    long weight = weightOf(odds);
     squares = Sketch.saturatedSum(squares, weight * weight);
     weights.add(key(bucket >> shift, (int) range), weight);
     shrink();
+  }
+
+  private static long weightOf(double odds) {
+    return Math.max(1, Math.round(UNIT * Math.sqrt(odds * (odds + 1))));
+  }
+
+  /** From even odds to these. */
+  void reweigh(double odds) {
+    double factor = (double) weightOf(odds) / (double) weightOf(1);
+    weights.reweigh(weightOf(1), weightOf(odds));
+    squares = Math.round((double) squares * factor * factor);
   }
 
   void merge(ReplicateHistograms other) {

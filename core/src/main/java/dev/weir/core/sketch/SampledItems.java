@@ -34,8 +34,16 @@ final class SampledItems {
 
   void add(long hash, long weight, long range) {
     long tag = 1 + Long.remainderUnsigned(range, TAG >> TAG_SHIFT);
-    long odds = Math.min(ODDS >> ODDS_SHIFT, LogBuckets.of(weight) / 2);
-    put(((hash << HASH_SHIFT) & Long.MAX_VALUE) | (tag << TAG_SHIFT) | (odds << ODDS_SHIFT) | 1);
+
+    put(((hash << HASH_SHIFT) & Long.MAX_VALUE) | (tag << TAG_SHIFT) | oddsBits(weight) | 1);
+  }
+
+  private static long oddsBits(long weight) {
+    return Math.min(ODDS >> ODDS_SHIFT, LogBuckets.of(weight) / 2) << ODDS_SHIFT;
+  }
+
+  void reweigh(long weight) {
+    Arrays.setAll(entries, i -> (entries[i] & ~ODDS) | oddsBits(weight));
   }
 
   void merge(SampledItems other) {

@@ -51,7 +51,7 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
       return;
     }
     long range = HASHER.hashLongToLong(draw);
-    long weight = Math.max(1, Math.round(odds * UNIT));
+    long weight = weightOf(odds);
     if (ranges == null) {
       ranges = UltraLogLog.create(RANGES_PRECISION);
     }
@@ -85,6 +85,23 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
   }
 
   public abstract Sketch copy();
+
+  /**
+   * For a sample whose odds were not known as it was drawn. Every item must have been added at even
+   * odds, and the copy has these instead.
+   */
+  public final Sketch atOdds(double odds) {
+    Sketch copy = copy();
+    if (isSampled()) {
+      copy.skippedWeight = skippedWeight / UNIT * weightOf(odds);
+      copy.reweigh(weightOf(odds));
+    }
+    return copy;
+  }
+
+  private static long weightOf(double odds) {
+    return Math.max(1, Math.round(odds * UNIT));
+  }
 
   /** Whether it has no item. It may still allow for some. */
   public abstract boolean isEmpty();
@@ -151,6 +168,9 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
    */
   abstract void addSampled(long item, long weight, long range);
 
+  /** Changes the weight of every event from one {@link #UNIT} to this. */
+  abstract void reweigh(long weight);
+
   abstract void mergeItems(Sketch other);
 
   abstract void writeItems(WireWriter out);
@@ -172,7 +192,8 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
     return skippedWeight > 0;
   }
 
-  final double skippedEvents() {
+  /** How many events those of its sampled ranges stand for, beside themselves. */
+  public final double skippedEvents() {
     return (double) skippedWeight / UNIT;
   }
 

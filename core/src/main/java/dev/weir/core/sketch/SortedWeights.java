@@ -58,6 +58,11 @@ final class SortedWeights {
     }
   }
 
+  /** Turns weights that are multiples of one number into the same multiples of another. */
+  void reweigh(long from, long to) {
+    Arrays.setAll(weights, i -> weights[i] / from * to);
+  }
+
   int size() {
     return size;
   }

@@ -49,6 +49,21 @@ class SketchTest {
   }
 
   @Test
+  void oddsThatComeAfterwardsGiveTheSameBytes() {
+    for (Supplier<Sketch> empty :
+        List.<Supplier<Sketch>>of(PercentileSketch::new, DistinctSketch::new)) {
+      Sketch known = empty.get();
+      Sketch even = empty.get();
+      for (int i = 0; i < 1000; i++) {
+        long item = DistinctSketch.hash(random.nextInt(900));
+        known.add(item, 70.3, i / 20);
+        even.add(item, 1, i / 20);
+      }
+      assertThat(even.atOdds(70.3).toBytes()).isEqualTo(known.toBytes());
+    }
+  }
+
+  @Test
   void bucketsHoldTheirValuesToTheEndsOfALong() {
     LongStream.concat(
             LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE, 0, -1, 127, 128, -128, -129),

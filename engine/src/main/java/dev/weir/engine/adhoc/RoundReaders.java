@@ -32,13 +32,15 @@ public final class RoundReaders implements AutoCloseable {
   /** Twice the cores, since each waits for every fetch. Each also has buffers of some megabytes. */
   private static final int THREADS = Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
 
-  private record Round(List<OffsetStretch> blocks, CompletableFuture<RoundSums> sums) {}
+  private record Round(
+      long number, List<OffsetStretch> blocks, CompletableFuture<RoundSums> sums) {}
 
   private final KafkaSettings kafka;
   private final AdHocInput input;
   private final AdHocQuery query;
   private final RoundPlan plan;
   private final long wantedRounds;
+  private final boolean estimates;
   private final GrowingSample sample;
   private final Queue<Round> uncounted = new ArrayDeque<>();
   private final BlockingQueue<Round> untaken = new LinkedBlockingQueue<>();
@@ -61,6 +63,7 @@ public final class RoundReaders implements AutoCloseable {
     this.input = input;
     this.query = query;
     this.plan = plan;
+    this.estimates = estimates;
     wantedRounds = Math.min(mostRounds, plan.rounds());
     var empty = new RoundSums(query, Decoders.of(query.job()));
     sample = new GrowingSample(query, plan, empty, estimates);
@@ -75,7 +78,8 @@ public final class RoundReaders implements AutoCloseable {
 
   private void deal() {
     while (uncounted.size() < 2 * THREADS && sample.rounds() + uncounted.size() < wantedRounds) {
-      Round round = new Round(plan.next(), new CompletableFuture<>());
+      Round round =
+          new Round(sample.rounds() + uncounted.size(), plan.next(), new CompletableFuture<>());
       uncounted.add(round);
       untaken.add(round);
     }
@@ -88,6 +92,9 @@ public final class RoundReaders implements AutoCloseable {
         Round round = untaken.poll(100, TimeUnit.MILLISECONDS);
         if (round != null) {
           RoundSums sums = new RoundSums(query, decoder);
+          if (estimates) {
+            sums.beginDraw(round.number());
+          }
           for (int i = 0; i < round.blocks().size() && !isClosed; i++) {
             OffsetStretch block = round.blocks().get(i);
             sums.begin(block, input.isStampedByBrokers(block.partition()));

@@ -182,7 +182,11 @@ public final class ShardResultParser {
         double high =
             Double.isNaN(columns.high(row, m)) ? Double.POSITIVE_INFINITY : columns.high(row, m);
         var bound = new ServedBound(columns.estimate(row, m), columns.low(row, m), high);
-        to.setMeasure(m, bound, columns.standardError(row, m), columns.replicates(row, m));
+        if (columns.sketch(row, m) == null) {
+          to.setMeasure(m, bound, columns.standardError(row, m), columns.replicates(row, m));
+        } else {
+          to.setMeasure(m, bound, columns.sketch(row, m).bytes());
+        }
       }
       byte[] name = isText ? SortableName.respell(columns.names(), row) : null;
       to.add(

@@ -93,7 +93,13 @@ public final class BreakdownTotals {
             own -> {
               var shortfalls = ofParts.allowFor(unused, filter, own.getValue());
               return ofParts.finish(
-                  own.getKey(), own.getValue(), reasons, shortfalls, hasUnseen, missingWindows);
+                  own.getKey(),
+                  own.getValue(),
+                  adding.sketches.get(own.getKey()),
+                  reasons,
+                  shortfalls,
+                  hasUnseen,
+                  missingWindows);
             })
         .toList();
   }
@@ -119,6 +125,7 @@ public final class BreakdownTotals {
   private final class Adding {
 
     final Map<GroupKeyValues, double[]> sums = new HashMap<>();
+    final Map<GroupKeyValues, SketchSlots.Merged> sketches = new HashMap<>();
     private final Map<GroupKeyValues, double[]> owedByWholes = new HashMap<>();
     private final Map<GroupKeyValues, double[]> excused = new HashMap<>();
     private final double[] owedByUnlistedWholes = ofParts.noCeilings();
@@ -181,6 +188,9 @@ public final class BreakdownTotals {
       if (filter.test(group)) {
         GroupKeyValues key = group.project(by);
         ofParts.addRow(sums.computeIfAbsent(key, k -> ofParts.zero()), parts, row);
+        sketches
+            .computeIfAbsent(key, k -> ofParts.sketches().none())
+            .add(slot -> Optional.of(ofParts.sketchOf(parts.rows(), row, slot)));
         siblings.keys.add(key);
       }
     }

@@ -4,21 +4,22 @@ import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Query;
+import dev.weir.core.sketch.Sketch;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * The sums and extremes of some aggregates over those windows of a range that have exact rows, for
- * a bill. Each method may throw an {@link UnanswerableException} that can read what it needs, and
- * may then be called again. For one thread, while the store is not changing.
+ * The sums, extremes and sketches of some aggregates over those windows of a range that have exact
+ * rows, for a bill. Each method may throw an {@link UnanswerableException} that can read what it
+ * needs, and may then be called again. For one thread, while the store is not changing.
  */
 public final class ExactSums {
 
@@ -30,6 +31,11 @@ public final class ExactSums {
 
   /** The windows that start in [fromMs, toMs). */
   public record Stretch(long fromMs, long toMs) {}
+
+  /** Takes each aggregate in whole units, with NaN for null and for those that are sketches. */
+  public interface Receiver {
+    void accept(GroupKeyValues group, double[] units, Map<Aggregate, Sketch> sketches);
+  }
 
   /** One version's windows in the range. */
   private static final class Version {
@@ -79,7 +85,7 @@ public final class ExactSums {
 
   private static int slotIn(
       QueryResultHistory history, QueryResultHistory asked, Aggregate aggregate) {
-    if (!aggregate.isSum()) {
+    if (!aggregate.isSum() && !aggregate.isSketch()) {
       return history.rules().extremes().indexOf(asked.job(), aggregate);
     }
     int slot = asked.rules().slotOf(aggregate);
@@ -211,18 +217,24 @@ public final class ExactSums {
   }
 
   /**
-   * Once all is added, gives each group's sums under each version, in whole units and with NaN for
-   * null. It stops and returns false at one that results or rollups do not hold exactly.
+   * Once all is added, gives each group's sums under each version. It stops and returns false at
+   * one that results or rollups do not hold exactly.
    */
-  public boolean forEachGroup(BiConsumer<GroupKeyValues, double[]> receiver) {
+  public boolean forEachGroup(Receiver receiver) {
     for (Version version : versions) {
       TotalsRules rules = version.history.rules();
       for (int row = 0; row < version.sums.table().size(); row++) {
         double[] sums = rules.zero();
         version.sums.addRow(sums, rules.noCeilings(), row);
         double[] units = new double[version.slots.length];
+        Map<Aggregate, Sketch> sketches = new HashMap<>();
         for (int index = 0; index < units.length; index++) {
           int slot = version.slots[index];
+          if (aggregates.get(index).isSketch()) {
+            sketches.put(aggregates.get(index), version.sums.sketch(row, slot).orElseThrow());
+            units[index] = Double.NaN;
+            continue;
+          }
           units[index] =
               aggregates.get(index).isSum()
                   ? unitsOf(rules.sum(sums, slot))
@@ -231,7 +243,10 @@ public final class ExactSums {
             return false;
           }
         }
-        receiver.accept(version.sums.group(row), units);
+        if (!sketches.values().stream().allMatch(Sketch::isComplete)) {
+          return false;
+        }
+        receiver.accept(version.sums.group(row), units, sketches);
       }
     }
     return true;

@@ -26,7 +26,12 @@ final class ExtremeColumns {
     this.job = job;
     columns =
         IntStream.range(0, all.size())
-            .filter(column -> all.get(column).measure().filter(its -> !its.isOfSums()).isPresent())
+            .filter(
+                column ->
+                    all.get(column)
+                        .measure()
+                        .filter(its -> !its.isOfSums() && !its.numerator().isSketch())
+                        .isPresent())
             .toArray();
     measures = IntStream.of(columns).mapToObj(at -> all.get(at).measure().orElseThrow()).toList();
   }

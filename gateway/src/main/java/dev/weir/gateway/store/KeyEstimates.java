@@ -5,7 +5,9 @@ import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.SortableName;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.LongConsumer;
 
@@ -24,6 +26,11 @@ public final class KeyEstimates {
   /** By key, and then in the order of the slots. NaN while there are only nulls. */
   private double[] sums = {};
 
+  /** By key. Empty unless the measure reads a sketch. */
+  private final List<SketchSlots.Merged> sketches = new ArrayList<>();
+
+  private final boolean readsSketches;
+  private long sketchBytes;
   private int last = -1;
 
   KeyEstimates(TotalsRules rules, int[] by, int measure) {
@@ -31,6 +38,7 @@ public final class KeyEstimates {
     this.by = by;
     this.measure = measure;
     slots = rules.slotsOf(measure);
+    readsSketches = Arrays.stream(slots).anyMatch(rules.sketches()::has);
   }
 
   /** It tells a listener, which may throw, how much memory it has grown to. */
@@ -43,13 +51,32 @@ public final class KeyEstimates {
       byte[] name = table.name(row);
       // A dictionary copies a key that has no room after it.
       key = key.length < name.length + 32 ? new byte[2 * name.length + 32] : key;
-      int first = slots.length * numberOf(key, project(name, ends, key), onBytes);
+      int number = numberOf(key, project(name, ends, key), onBytes);
+      if (readsSketches) {
+        addSketches(number, piece, row);
+        onBytes.accept(bytes());
+      }
+      int first = slots.length * number;
       for (int index = 0; index < slots.length; index++) {
         double more = piece.estimate(row, slots[index]);
         double sum = sums[first + index];
         sums[first + index] = Double.isNaN(sum) ? more : Double.isNaN(more) ? sum : sum + more;
       }
     }
+  }
+
+  private void addSketches(int number, ShardContribution piece, int row) {
+    if (number == sketches.size()) {
+      sketches.add(rules.sketches().none());
+    } else {
+      sketchBytes -= sketches.get(number).heapBytes();
+    }
+    sketches.get(number).add(piece, row);
+    sketchBytes += sketches.get(number).heapBytes();
+  }
+
+  private long bytes() {
+    return keys.bytes() + (long) Double.BYTES * sums.length + sketchBytes;
   }
 
   /** Copies the values that are kept apart, and gives their length. */
@@ -78,7 +105,7 @@ public final class KeyEstimates {
     int number = keys.add(key, 0, length);
     last = number;
     if (number == known) {
-      onBytes.accept(keys.bytes() + (long) Double.BYTES * sums.length);
+      onBytes.accept(bytes());
       sums = FlatArrays.reserve(sums, slots.length * keys.size());
       Arrays.fill(sums, slots.length * number, slots.length * keys.size(), Double.NaN);
     }
@@ -99,7 +126,12 @@ public final class KeyEstimates {
 
   /** NaN if it is undefined. */
   public double estimate(int number) {
-    return rules.estimate(
-        measure, Arrays.copyOfRange(sums, slots.length * number, slots.length * (number + 1)));
+    double[] own = Arrays.copyOfRange(sums, slots.length * number, slots.length * (number + 1));
+    for (int index = 0; readsSketches && index < slots.length; index++) {
+      if (rules.sketches().has(slots[index])) {
+        own[index] = sketches.get(number).estimate(slots[index]);
+      }
+    }
+    return rules.estimate(measure, own);
   }
 }

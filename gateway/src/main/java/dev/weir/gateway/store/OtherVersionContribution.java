@@ -2,9 +2,11 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.core.sketch.Sketch;
 import dev.weir.gateway.table.ColumnarTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -83,6 +85,12 @@ final class OtherVersionContribution implements ShardContribution {
           stated.isNull() ? Bound.UNDEFINED : new Bound(stated.estimate(), 0, stated.high());
       BoundAccumulator.add(sums, slot, term, BoundAccumulator.Kind.WORST_CASE, Double.NaN);
     }
+  }
+
+  @Override
+  public Optional<Sketch> sketch(int row, int slot) {
+    SlotSource source = sources.get(slot);
+    return source.isSame() ? piece.sketch(row, source.slot()) : Optional.empty();
   }
 
   @Override

@@ -2,8 +2,10 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.Replicates;
+import dev.weir.core.sketch.Sketch;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.table.Blobs;
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.OlderTables;
 import dev.weir.gateway.table.PageSpace;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 
@@ -36,10 +39,21 @@ final class Rollup implements ShardContribution {
    *     #unlistedBeside}
    * @param replicates its {@link Replicates}, if any group has some
    * @param extremes its {@link ExtremeColumns}, if all windows were exact and those were kept
+   * @param handles those of its {@link SketchSlots} among the sketches
    */
-  private record Tables(ColumnarTable sums, ColumnarTable replicates, ColumnarTable extremes) {
+  private record Tables(
+      ColumnarTable sums,
+      ColumnarTable replicates,
+      ColumnarTable extremes,
+      ColumnarTable handles,
+      Blobs sketches) {
     static final Tables NONE =
-        new Tables(ColumnarTable.EMPTY, ColumnarTable.EMPTY, ColumnarTable.EMPTY);
+        new Tables(
+            ColumnarTable.EMPTY,
+            ColumnarTable.EMPTY,
+            ColumnarTable.EMPTY,
+            ColumnarTable.EMPTY,
+            Blobs.NONE);
   }
 
   /** What holds for all of its rows. */
@@ -125,6 +139,7 @@ final class Rollup implements ShardContribution {
     if (unmerged.isEmpty()) {
       return this;
     }
+    Blobs.Appender sketches = new Blobs.Appender(space);
     return new Rollup(
         rules,
         certainty,
@@ -133,7 +148,9 @@ final class Rollup implements ShardContribution {
         new Tables(
             mergeSums(selection, space),
             hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY,
-            keepsExtremes() ? mergeExtremes(selection, space) : ColumnarTable.EMPTY));
+            keepsExtremes() ? mergeExtremes(selection, space) : ColumnarTable.EMPTY,
+            hasSketches() ? mergeSketches(selection, space, sketches) : ColumnarTable.EMPTY,
+            sketches.finish()));
   }
 
   private List<TableMerge.Source> sourcesIn(TableMerge merge, RowSelection selection) {
@@ -238,6 +255,36 @@ final class Rollup implements ShardContribution {
         });
   }
 
+  private boolean hasSketches() {
+    return rules.sketches().size() > 0;
+  }
+
+  private ColumnarTable mergeSketches(RowSelection selection, PageSpace space, Blobs.Appender out) {
+    TableMerge merge = new TableMerge(rules.groupFields(), rules.sketches().size(), space);
+    List<TableMerge.Source> sources = sourcesIn(merge, selection);
+    return merge.run(
+        () -> {
+          List<int[]> rows = sources.stream().map(TableMerge.Source::rowsByPlace).toList();
+          for (int place = 0; place < merge.size(); place++) {
+            SketchSlots.Merged merged = rules.sketches().none();
+            for (int term = 0; term < unmerged.size(); term++) {
+              if (rows.get(term)[place] != TableMerge.ABSENT) {
+                merged.add(unmerged.get(term), rows.get(term)[place]);
+              }
+            }
+            for (int number = 0; number < rules.sketches().size(); number++) {
+              merge.column(number)[place] = out.add(merged.toBytes(number));
+            }
+          }
+        });
+  }
+
+  @Override
+  public Optional<Sketch> sketch(int row, int slot) {
+    double handle = tables.handles.get(row, rules.sketches().numberOf(slot));
+    return Optional.of(Sketch.fromBytes(tables.sketches.get(handle)));
+  }
+
   @Override
   public double extremeMark(int row, int index) {
     return tables.extremes.size() == 0 ? Double.POSITIVE_INFINITY : tables.extremes.get(row, index);
@@ -316,6 +363,7 @@ final class Rollup implements ShardContribution {
   /** Without the windows that are not merged yet, which count as results. */
   long bytes() {
     long bytes = tables.sums.bytes() + tables.replicates.bytes() + tables.extremes.bytes() + 256;
+    bytes += tables.handles.bytes() + tables.sketches.bytes();
     for (ShardContribution term : unmerged) {
       bytes += term instanceof Rollup earlier ? earlier.bytes() : 0;
     }
@@ -330,6 +378,10 @@ final class Rollup implements ShardContribution {
     whole.tables.replicates.write(out);
     if (keepsExtremes()) {
       whole.tables.extremes.write(out);
+    }
+    if (hasSketches()) {
+      whole.tables.handles.write(out);
+      whole.tables.sketches.write(out);
     }
   }
 
@@ -359,6 +411,10 @@ final class Rollup implements ShardContribution {
             others.read(in, rules.groupFields(), Replicates.WIDTH * rules.slots(), space),
             keepsExtremes()
                 ? others.read(in, rules.groupFields(), rules.extremes().size(), space)
-                : ColumnarTable.EMPTY));
+                : ColumnarTable.EMPTY,
+            hasSketches()
+                ? others.read(in, rules.groupFields(), rules.sketches().size(), space)
+                : ColumnarTable.EMPTY,
+            hasSketches() ? Blobs.read(in, space) : Blobs.NONE));
   }
 }

@@ -2,8 +2,10 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.Replicates;
+import dev.weir.core.sketch.Sketch;
 import dev.weir.gateway.table.ColumnarTable;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** One shard's part of a total: a window's rows, or a {@link Rollup} of many windows. */
@@ -45,6 +47,13 @@ interface ShardContribution {
    */
   default double[] addReplicates(double[] sums, int row) {
     return sums;
+  }
+
+  /**
+   * A row's sketch in one of the {@link SketchSlots}. If it is empty, {@link #unlisted} is open.
+   */
+  default Optional<Sketch> sketch(int row, int slot) {
+    return Optional.empty();
   }
 
   /** A row's mark in one of the {@link ExtremeColumns}. */
@@ -100,6 +109,11 @@ interface ShardContribution {
     @Override
     public double[] addReplicates(double[] sums, int row) {
       return result.rows().anyExtrapolated() ? totalling.addReplicates(sums, result, row) : sums;
+    }
+
+    @Override
+    public Optional<Sketch> sketch(int row, int slot) {
+      return Optional.of(totalling.sketchOf(result.rows(), row, slot));
     }
 
     @Override

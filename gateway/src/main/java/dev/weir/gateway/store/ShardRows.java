@@ -1,6 +1,8 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.sketch.Sketch;
+import dev.weir.gateway.table.Blobs;
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.TableSorter;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The rows of one shard's result for one query and window. Immutable. */
@@ -19,13 +22,17 @@ public final class ShardRows {
   private static final int UNCERTAIN = 2;
   private static final int PLACE = 3;
 
-  /** Each measure has an estimate, a low, a high, a standard error and replicates. */
+  /**
+   * Each measure has an estimate, a low, a high, a standard error, and either replicates or the
+   * handle of its sketch.
+   */
   private static final int FIRST_MEASURE = 4;
 
   private static final int PER_MEASURE = 5;
   private static final List<Basis> BASES = List.of(Basis.values());
 
   private final ColumnarTable table;
+  private final Blobs sketches;
   private final int measures;
 
   private final boolean ordered;
@@ -42,6 +49,7 @@ public final class ShardRows {
   private ShardRows(Builder builder) {
     measures = builder.widest.length;
     table = builder.rows.finish(builder.disk.forPagesOf(DiskCache.Lifetime.AN_HOUR));
+    sketches = builder.sketches.finish();
     reasons = List.copyOf(builder.reasons);
     ordered = builder.ordered;
     widest = builder.widest;
@@ -119,11 +127,17 @@ public final class ShardRows {
         : table.get(row, FIRST_MEASURE + PER_MEASURE * measure + 4);
   }
 
+  /** Of a percentile or a distinct count. Only rows that came in a block have one. */
+  Optional<Sketch> sketch(int row, int measure) {
+    double handle = table.get(row, FIRST_MEASURE + PER_MEASURE * measure + 4);
+    return handle > 0 ? Optional.of(Sketch.fromBytes(sketches.get(handle))) : Optional.empty();
+  }
+
   double estimate(int row, int measure) {
     return table.get(row, FIRST_MEASURE + PER_MEASURE * measure);
   }
 
-  /** The width of a measure's widest bound, with a null counted as exact. */
+  /** The width of a measure's widest bound, with a null or a complete sketch counted as exact. */
   double widest(int measure) {
     return widest[measure];
   }
@@ -138,7 +152,7 @@ public final class ShardRows {
   }
 
   long bytes() {
-    return table.bytes();
+    return table.bytes() + sketches.bytes();
   }
 
   /** Collects rows in any order. A row's measures are set, and then it is added. */
@@ -148,6 +162,7 @@ public final class ShardRows {
 
     private final DiskCache disk;
     private final TableSorter rows;
+    private final Blobs.Appender sketches;
     private final List<List<String>> reasons = new ArrayList<>();
     private final boolean ordered;
     private final double[] widest;
@@ -163,6 +178,7 @@ public final class ShardRows {
       this.ordered = ordered;
       this.disk = disk;
       widest = new double[measures];
+      sketches = new Blobs.Appender(disk.forPagesOf(DiskCache.Lifetime.AN_HOUR));
       cells = new double[FIRST_MEASURE + PER_MEASURE * measures];
       rows = new TableSorter(fields, cells.length, disk.forPagesOf(DiskCache.Lifetime.SECONDS));
     }
@@ -175,16 +191,33 @@ public final class ShardRows {
     /** The last two are NaN if the row has none. */
     public void setMeasure(
         int measure, ServedBound bound, double standardError, double replicates) {
+      setCells(measure, bound, standardError, replicates);
+      if (!bound.isExact()) {
+        noteWidth(measure, bound.width());
+      }
+    }
+
+    /** The same for a measure that comes with its sketch. */
+    public void setMeasure(int measure, ServedBound bound, byte[] sketch) {
+      setCells(measure, bound, Double.NaN, sketches.add(sketch));
+      bytes += sketch.length;
+      if (!Sketch.isComplete(sketch)) {
+        noteWidth(measure, 1); // An open bound need not open a total of sketches.
+      }
+    }
+
+    private void setCells(int measure, ServedBound bound, double standardError, double last) {
       int column = FIRST_MEASURE + PER_MEASURE * measure;
       cells[column] = bound.estimate();
       cells[column + 1] = bound.low();
       cells[column + 2] = bound.high();
       cells[column + 3] = standardError;
-      cells[column + 4] = replicates;
-      if (!bound.isExact()) {
-        anyInexact = true;
-        widest[measure] = Math.max(widest[measure], bound.width());
-      }
+      cells[column + 4] = last;
+    }
+
+    private void noteWidth(int measure, double width) {
+      anyInexact = true;
+      widest[measure] = Math.max(widest[measure], width);
     }
 
     /** Adds the row, under a {@link SortableName}. */

@@ -22,7 +22,8 @@ record SlotSource(int slot, boolean isSame, double multiple) {
         .mapToObj(source -> of(from, source, to, slot))
         .min(
             Comparator.comparing((SlotSource each) -> !each.isSame)
-                .thenComparing(SlotSource::multiple))
+                .thenComparing(SlotSource::multiple)
+                .thenComparing(each -> each.slot != slot))
         .orElse(NONE);
   }
 
@@ -32,6 +33,10 @@ record SlotSource(int slot, boolean isSame, double multiple) {
     Measure ours = to.rules().measure(slot);
     Terms known = Terms.of(from.job(), theirs.numerator());
     Terms wanted = Terms.of(to.job(), ours.numerator());
+    if (theirs.numerator().isSketch() || ours.numerator().isSketch()) {
+      boolean isSame = theirs.numerator().kind() == ours.numerator().kind() && known.equals(wanted);
+      return isSame ? new SlotSource(source, true, 1) : NONE;
+    }
     boolean isSigned = from.rules().isSigned(source);
     // Undoing a scale can round a sum, which only a total with a scale allows for.
     boolean isAsPrecise = theirs.scale() == 1 || ours.scale() != 1;

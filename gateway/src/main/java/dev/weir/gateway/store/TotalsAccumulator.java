@@ -46,6 +46,9 @@ public final class TotalsAccumulator {
   /** Null for a group without replicates, and for all if no total has several groups. */
   private final List<double[]> replicatesByGroup = new ArrayList<>();
 
+  /** By the key of a total, since sketches merge alike over time and over groups. */
+  private final Map<GroupKeyValues, SketchSlots.Merged> sketchesByKey = new HashMap<>();
+
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
 
@@ -74,6 +77,7 @@ public final class TotalsAccumulator {
     final SumOverGroups bounded;
     final double[] open;
     final double[] peaks;
+    final SketchSlots.Merged sketches;
     UnlistedAllowance owed;
 
     Parts(TotalsRules rules, GroupKeyValues key, UnlistedAllowance owed) {
@@ -81,6 +85,7 @@ public final class TotalsAccumulator {
       this.owed = owed;
       bounded = new SumOverGroups(rules.slots());
       open = rules.zero();
+      sketches = rules.sketches().none();
       peaks = rules.noCeilings();
     }
   }
@@ -118,6 +123,7 @@ public final class TotalsAccumulator {
     copy.owedByGroup.addAll(owedByGroup);
     copy.keyByGroup.addAll(keyByGroup);
     replicatesByGroup.forEach(its -> copy.replicatesByGroup.add(its == null ? null : its.clone()));
+    sketchesByKey.forEach((key, its) -> copy.sketchesOf(key).add(its));
     copy.unlisted = unlisted;
     copy.crowdedOut = crowdedOut;
     copy.reasons.addAll(reasons);
@@ -180,7 +186,14 @@ public final class TotalsAccumulator {
       piece.addRow(sums, peaks, row);
       System.arraycopy(peaks, 0, peaksByGroup, first, peaks.length);
       totals.addAll(first, sums);
+      if (rules.sketches().size() > 0) {
+        sketchesOf(keyByGroup.get(group)).add(piece, row);
+      }
     }
+  }
+
+  private SketchSlots.Merged sketchesOf(GroupKeyValues key) {
+    return sketchesByKey.computeIfAbsent(key, first -> rules.sketches().none());
   }
 
   private int numberOf(GroupKeyValues group) {
@@ -301,6 +314,7 @@ public final class TotalsAccumulator {
       BoundAccumulator.addGroup(total.open, openByGroup.copyOf(first, slots));
       BoundAccumulator.addAll(total.peaks, Arrays.copyOfRange(peaksByGroup, first, first + slots));
     }
+    sketchesByKey.forEach((key, its) -> byKey.get(key).sketches.add(its));
   }
 
   /** The total of a key that has had no row. */
@@ -315,7 +329,8 @@ public final class TotalsAccumulator {
     owed.addTo(sums);
     var shortfalls = rules.allowFor(unused, filter, sums);
     GroupTotal total =
-        rules.finish(parts.key, sums, reasons, shortfalls, hasUnseen, counts.missing());
+        rules.finish(
+            parts.key, sums, parts.sketches, reasons, shortfalls, hasUnseen, counts.missing());
     return UncertainCutTotal.of(
         rules, rules.withPace(total, toPaceOn(parts, owed)), edges.orElse(WindowEdges.SOUND));
   }

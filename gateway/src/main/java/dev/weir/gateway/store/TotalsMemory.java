@@ -24,7 +24,8 @@ public record TotalsMemory(long mostBytes) {
 
   /** What a {@link TotalsAccumulator} takes to add some groups into some totals. */
   static long bytesFor(TotalsRules rules, long groups, long totals) {
-    return groups * (200 + 200L * rules.slots()) + totals * (400 + 350L * rules.slots());
+    return groups * (200 + 200L * rules.slots())
+        + totals * (400 + 350L * rules.slots() + rules.sketches().bytesPerTotal());
   }
 
   /** Throws unless a total of this size may run now, on a thread that runs {@code alone} or not. */

@@ -15,6 +15,7 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.core.sketch.Sketch;
 import dev.weir.engine.result.ShardWindowRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,8 +36,9 @@ import java.util.stream.Stream;
  * How a query's measures are totalled. Sums and counts add up, each in a <em>slot</em> of its own
  * and in the events' own whole units, in which exact terms add exactly. A ratio is the ratio of two
  * totals, so it has a total only if the query also lists its numerator and its denominator. Other
- * arithmetic on sums is likewise done on their totals. Nothing has a total where windows overlap,
- * or where groups may be left out on purpose.
+ * arithmetic on sums is likewise done on their totals. Percentiles and distinct counts have {@link
+ * SketchSlots}. Nothing has a total where windows overlap, or where groups may be left out on
+ * purpose.
  */
 public final class TotalsRules {
 
@@ -66,6 +68,7 @@ public final class TotalsRules {
   private final List<Measure> totalled;
   private final ComputedColumns computed;
   private final ExtremeColumns extremes;
+  private final SketchSlots sketches;
   private final List<String> names;
 
   public TotalsRules(Job job, Query query) {
@@ -84,12 +87,16 @@ public final class TotalsRules {
     z = ConfidenceConstants.stated(query.stated().confidence()).z();
     List<ResultColumn> added = schedule.overlaps() || query.isSelective() ? List.of() : columns;
     extremes = new ExtremeColumns(job, added);
-    measureOfSlot =
-        IntStream.range(0, added.size()).filter(m -> columns.get(m).isAdditive()).toArray();
+    measureOfSlot = IntStream.range(0, added.size()).filter(m -> hasSlot(columns.get(m))).toArray();
+    sketches =
+        new SketchSlots(
+            job,
+            query.stated().confidence(),
+            IntStream.range(0, slots()).mapToObj(this::measure).toList());
     scales = bySlot(slot -> measure(slot).scale());
     signed = new boolean[measureOfSlot.length];
     for (int slot = 0; slot < signed.length; slot++) {
-      signed[slot] = job.isSigned(measure(slot));
+      signed[slot] = !sketches.has(slot) && job.isSigned(measure(slot));
     }
     subsetOfSlot =
         IntStream.range(0, signed.length)
@@ -104,6 +111,11 @@ public final class TotalsRules {
             .toList();
     computed = new ComputedColumns(job, query, aggregate -> slotOf(aggregate) >= 0);
     names = Stream.concat(totalled.stream().map(Measure::name), computed.names().stream()).toList();
+  }
+
+  private static boolean hasSlot(ResultColumn column) {
+    return column.isAdditive()
+        || column.measure().filter(m -> m.numerator().isSketch()).isPresent();
   }
 
   /** The measures that have totals. */
@@ -125,7 +137,8 @@ public final class TotalsRules {
     return query.isSelective()
         ? "HAVING or a top-N leaves groups out of this query's windows, so a total would be too"
             + " low. Add a query without it, and total that."
-        : "Only sums and counts are added up. Select a ratio's numerator and denominator too.";
+        : "Only sums, counts, percentiles and distinct counts have totals. Select a ratio's"
+            + " numerator and denominator too.";
   }
 
   /** The start of the job's pane that holds a time. */
@@ -151,7 +164,7 @@ public final class TotalsRules {
   }
 
   double cap(int slot) {
-    return job.mostPerEvent(measure(slot).numerator());
+    return sketches.has(slot) ? 1 : job.mostPerEvent(measure(slot).numerator());
   }
 
   /** The windows that start before this time take events from before the version began. */
@@ -198,6 +211,15 @@ public final class TotalsRules {
     return extremes;
   }
 
+  SketchSlots sketches() {
+    return sketches;
+  }
+
+  /** A row that has lost its sketch says nothing of a longer time. */
+  Sketch sketchOf(ShardRows rows, int row, int slot) {
+    return rows.sketch(row, measureOfSlot[slot]).orElseGet(() -> sketches.unknown(slot));
+  }
+
   boolean hasRollups() {
     return slots() > 0 || extremes.size() > 0;
   }
@@ -212,7 +234,8 @@ public final class TotalsRules {
       Bound term = term(rows, row, slot).inCore();
       if (signed[slot]) {
         BoundAccumulator.addSigned(sums, slot, term);
-      } else if (rows.widest(measureOfSlot[slot]) == 0
+      } else if (sketches.has(slot)
+          || rows.widest(measureOfSlot[slot]) == 0
           || rows.bound(row, measureOfSlot[slot]).isExact()) {
         BoundAccumulator.add(sums, slot, term, BoundAccumulator.Kind.EXACT, Double.NaN);
       } else {
@@ -225,7 +248,7 @@ public final class TotalsRules {
 
   /** A row's estimate, in the units of a slot. */
   double estimateOf(ShardRows rows, int row, int slot) {
-    return unscaled(rows.estimate(row, measureOfSlot[slot]), slot);
+    return sketches.has(slot) ? 0 : unscaled(rows.estimate(row, measureOfSlot[slot]), slot);
   }
 
   /** The slots from which one of the {@link #names} is worked out. */
@@ -327,6 +350,10 @@ public final class TotalsRules {
     boolean drawn = !summary.reasons().contains(MISSING_INPUT);
     for (int slot = 0; slot < ceilings.length; slot++) {
       String name = measure(slot).name();
+      if (sketches.has(slot)) {
+        ceilings[slot] = summary.hasUnseen() || summary.degraded() ? NO_LIMIT : 0;
+        continue;
+      }
       OptionalDouble likely = summary.likelyUnlisted(name);
       double worst = Math.max(summary.unlisted(name), -summary.leastUnlisted(name));
       double amount = unscaled(likely.orElse(worst), slot);
@@ -335,9 +362,14 @@ public final class TotalsRules {
     return UnlistedAllowance.of(ceilings, allowances);
   }
 
-  /** The most that a part of a row can be. A signed sum sets no limit on its parts. */
+  /** Whether a slot holds a sum that only grows. */
+  private boolean limitsParts(int slot) {
+    return !signed[slot] && !sketches.has(slot);
+  }
+
+  /** The most that a part of a row can be. */
   double[] highs(ShardRows rows, int row) {
-    return bySlot(slot -> signed[slot] ? NO_LIMIT : term(rows, row, slot).orZero().high());
+    return bySlot(slot -> limitsParts(slot) ? term(rows, row, slot).orZero().high() : NO_LIMIT);
   }
 
   double[] lows(ShardRows rows, int row) {
@@ -350,7 +382,7 @@ public final class TotalsRules {
   }
 
   double[] widths(ShardRows rows, int row) {
-    return bySlot(slot -> signed[slot] ? NO_LIMIT : term(rows, row, slot).orZero().width());
+    return bySlot(slot -> limitsParts(slot) ? term(rows, row, slot).orZero().width() : NO_LIMIT);
   }
 
   void addCeilings(double[] sums, double[] ceilings) {
@@ -399,6 +431,7 @@ public final class TotalsRules {
   GroupTotal finish(
       GroupKeyValues key,
       double[] sums,
+      SketchSlots.Merged merged,
       Set<String> windowReasons,
       List<ShortfallCause> shortfalls,
       boolean hasUnseen,
@@ -413,9 +446,15 @@ public final class TotalsRules {
       addCeilings(sums, bySlot(slot -> NO_LIMIT));
       reasons.add(MISSING_INPUT);
     }
-    List<ServedBound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
+    List<ServedBound> bounds =
+        totalled.stream().map(measure -> bound(sums, merged, measure)).toList();
     Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
-    return judged(key, bounds, inexact, reasons, sawInvalid, Map.of());
+    boolean isSketched =
+        sketches.size() > 0
+            && merged.areComplete()
+            && IntStream.range(0, slots()).allMatch(slot -> sum(sums, slot).isExact());
+    return judged(
+        key, bounds, isSketched ? Basis.SKETCHED : inexact, reasons, sawInvalid, Map.of());
   }
 
   /** A total of the same events by a query that has all of this one's measures. */
@@ -437,7 +476,7 @@ public final class TotalsRules {
       ServedBound own = bounds.get(index);
       double most = whole.bounds().get(index).high();
       // A limit that the part's own figures contradict is the one that missed.
-      if (!signed[slot] && own.estimate() < most && most < own.high()) {
+      if (limitsParts(slot) && own.estimate() < most && most < own.high()) {
         bounds.set(index, new ServedBound(own.estimate(), own.low(), most));
         pace.merge(measure(slot).name(), most, Math::min);
       }
@@ -464,7 +503,8 @@ public final class TotalsRules {
     if (bounds.stream().anyMatch(this::offTarget)) {
       reasons.add(ACCURACY);
     }
-    Basis basis = bounds.stream().allMatch(ServedBound::isExact) ? Basis.EXACT : inexact;
+    boolean isExact = sketches.size() == 0 && bounds.stream().allMatch(ServedBound::isExact);
+    Basis basis = isExact ? Basis.EXACT : inexact;
     return new GroupTotal(key, bounds, basis, List.copyOf(reasons), sawInvalid, pace);
   }
 
@@ -472,7 +512,7 @@ public final class TotalsRules {
   GroupTotal withPace(GroupTotal total, double[] assumed) {
     Map<String, Double> pace = new LinkedHashMap<>();
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
-      if (signed[slot]) {
+      if (!limitsParts(slot)) {
         continue; // Nobody paces on a sum that can fall.
       }
       double most = measure(slot).factor().apply(sum(assumed, slot).orZero().high(), 1);
@@ -496,8 +536,11 @@ public final class TotalsRules {
   }
 
   /** Scales and divides as a merger does, so that a total of one window is that window. */
-  private ServedBound bound(double[] sums, Measure measure) {
+  private ServedBound bound(double[] sums, SketchSlots.Merged merged, Measure measure) {
     ServedBound top = sum(sums, slotOf(measure.numerator()));
+    if (measure.numerator().isSketch()) {
+      return merged.bound(slotOf(measure.numerator()), measure, top.orZero().high());
+    }
     Optional<ServedBound> bottom = measure.denominator().map(d -> sum(sums, slotOf(d)));
     if (top.isNull() || bottom.filter(ServedBound::isNull).isPresent()) {
       return ServedBound.UNDEFINED;
@@ -522,7 +565,9 @@ public final class TotalsRules {
   }
 
   private ServedBound term(ShardRows rows, int row, int slot) {
-    return unscaled(rows.bound(row, measureOfSlot[slot]), slot);
+    return sketches.has(slot)
+        ? new ServedBound(0, 0, 0)
+        : unscaled(rows.bound(row, measureOfSlot[slot]), slot);
   }
 
   private ServedBound unscaled(ServedBound bound, int slot) {

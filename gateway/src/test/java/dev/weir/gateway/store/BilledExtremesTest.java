@@ -67,7 +67,7 @@ class BilledExtremesTest {
     ExactSums sums = bill();
     while (OldData.readFor(sums::addMore)) {}
 
-    assertThat(sums.forEachGroup((group, units) -> {})).isFalse();
+    assertThat(sums.forEachGroup((group, units, sketches) -> {})).isFalse();
   }
 
   private Log.Draft draft(int nth, Object least, Object most) {
@@ -104,7 +104,8 @@ class BilledExtremesTest {
     while (OldData.readFor(sums::addMore)) {}
     Map<String, String> rows = new TreeMap<>();
     assertThat(
-            sums.forEachGroup((group, units) -> rows.put(group.value(0), Arrays.toString(units))))
+            sums.forEachGroup(
+                (group, units, sketches) -> rows.put(group.value(0), Arrays.toString(units))))
         .isTrue();
     return rows;
   }

@@ -62,6 +62,8 @@ class AdHocSampleTest {
     final List<List<byte[]>> partitions = new ArrayList<>();
     final Map<String, long[]> truth = new HashMap<>();
 
+    final Map<String, List<Long>> prices = new HashMap<>();
+
     Log(Traffic traffic) {
       IntStream.range(0, PARTITIONS).forEach(any -> partitions.add(new ArrayList<>()));
       SplittableRandom random = new SplittableRandom(traffic.name().hashCode());
@@ -97,6 +99,7 @@ class AdHocSampleTest {
       long[] sums = truth.computeIfAbsent(String.valueOf(campaign), any -> new long[3]);
       sums[0] += price;
       sums[1]++;
+      prices.computeIfAbsent(String.valueOf(campaign), any -> new ArrayList<>()).add(price);
       sums[2] += cost;
     }
 
@@ -110,6 +113,7 @@ class AdHocSampleTest {
       var sample = new GrowingSample(query, plan, new RoundSums(query, decoder), true);
       while (sample.rounds() < Math.min(mostRounds, plan.rounds())) {
         RoundSums round = new RoundSums(query, decoder);
+        round.beginDraw(sample.rounds());
         for (OffsetStretch block : plan.next()) {
           List<byte[]> events = partitions.get(block.partition());
           int from = (int) Math.max(0, block.from() - 3); // A batch overhangs its block.
@@ -132,9 +136,9 @@ class AdHocSampleTest {
     return answer.rows().get(answer.rows().firstKey());
   }
 
-  private static boolean holds(Value value, long truth) {
-    return (value.low() == null || value.low().doubleValue() <= (double) truth)
-        && (value.high() == null || (double) truth <= value.high().doubleValue());
+  private static boolean holds(Value value, Number truth) {
+    return (value.low() == null || value.low().doubleValue() <= truth.doubleValue())
+        && (value.high() == null || truth.doubleValue() <= value.high().doubleValue());
   }
 
   @ParameterizedTest
@@ -157,6 +161,43 @@ class AdHocSampleTest {
       for (int each : held) {
         assertThat((double) each / rows).as("after %d rounds", rounds).isGreaterThan(0.95);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sketchesHoldOnASampleAndAreNarrowOnEverything(Traffic traffic) {
+    Log log = new Log(traffic);
+    Map<String, List<Number>> truths = new HashMap<>();
+    log.prices.forEach(
+        (campaign, all) -> {
+          List<Long> sorted = all.stream().sorted().toList();
+          double median = (sorted.get(all.size() / 2) + sorted.get((all.size() - 1) / 2)) / 2.0;
+          truths.put(campaign, List.of(median, all.stream().distinct().count()));
+        });
+    AdHocQuery query =
+        query(
+            JOB,
+            "SELECT campaign, PERCENTILE(price, 0.5) AS median, APPROX_COUNT_DISTINCT(price) AS n"
+                + " FROM events GROUP BY campaign");
+    for (long rounds : new long[] {40, 300, Long.MAX_VALUE}) {
+      List<Row> rows =
+          IntStream.range(0, rounds < Long.MAX_VALUE ? 8 : 1)
+              .boxed()
+              .flatMap(seed -> rowsOf(log.ask(query, seed, rounds)).stream())
+              .toList();
+      for (int i : new int[] {0, 1}) {
+        assertThat(rows)
+            .filteredOn(row -> holds(row.values().get(i), truths.get(row.group().get(0)).get(i)))
+            .hasSizeGreaterThanOrEqualTo(rows.size() * 95 / 100);
+      }
+      double width = rounds < Long.MAX_VALUE ? 2 : 1.016;
+      assertThat(rows)
+          .map(row -> row.values().get(0))
+          .anyMatch(it -> it.high().doubleValue() <= width * it.low().doubleValue());
+      assertThat(rows)
+          .map(row -> row.values().get(1))
+          .allMatch(it -> it.low().compareTo(it.high()) < 0);
     }
   }
 

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** What a row says that its bounds rest on. */
 enum Basis {
   EXACT,
+  /** Every event was decoded, and only percentiles and distinct counts are inexact. */
+  SKETCHED,
   /** Every event was seen, and a sample of them was decoded. */
   SAMPLED,
   /** Some events were never looked at. */

@@ -77,9 +77,11 @@ final class BoundCoverage {
   /**
    * Whether a row's luck is its own. Groups share draws when blocks are skipped. A row then says
    * that it is extrapolated or, if it states no basis, is flagged and has no exact measure.
+   * Distinct counts of the same values share their hashes.
    */
   private static boolean isIndependent(Row row) {
     return row.basis() != Basis.EXTRAPOLATED
+        && !row.heading().query().hasSketches()
         && (!row.heading().degraded() || row.measures().stream().anyMatch(PublishedBound::isExact));
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.tools.verify.audit;
 
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -20,14 +21,17 @@ import java.util.Set;
 import java.util.StringJoiner;
 
 /**
- * Judges what {@code weir recount} prints for a composed query: one total if its windows add up,
- * and otherwise each window. Rows that tie may be chosen and ranked in more than one way, so it
- * compares values and not characters.
+ * Judges what {@code weir recount} prints for a query that is composed or has sketches: one total
+ * if its windows add up, and otherwise each window. Rows that tie may be chosen and ranked in more
+ * than one way, so it compares values and not characters.
  */
 final class ComposedRecountCheck {
 
   /** The two sides round a quotient or a root in different places. */
   private static final double ROUNDING = 1e-14;
+
+  /** Six standard errors of a distinct count. */
+  private static final double SKETCHING = 0.075;
 
   private final Query query;
   private final List<ResultColumn> columns;
@@ -43,7 +47,7 @@ final class ComposedRecountCheck {
     fields = job.groupFields(query.stated());
     truth = new QueryTruth(job, query, census);
     addsUp =
-        query.composition().orElseThrow().top().isEmpty()
+        query.composition().flatMap(ComposedQuery::top).isEmpty()
             && !query.isSelective()
             && !ResultSchedule.of(job, query).overlaps();
   }
@@ -100,12 +104,19 @@ final class ComposedRecountCheck {
       double given = cells.get(i).isEmpty() ? Double.NaN : Double.parseDouble(cells.get(i));
       double exact =
           columns.get(i).isRank() ? answer.rankNearest(group, given) : answer.value(group, i);
-      double slack = columns.get(i).isAdditive() ? 0 : ROUNDING * Math.abs(exact);
+      double slack = slackOf(columns.get(i)) * Math.abs(exact);
       if (Double.isNaN(exact) != Double.isNaN(given) || Math.abs(given - exact) > slack) {
         return false;
       }
     }
     return true;
+  }
+
+  private double slackOf(ResultColumn column) {
+    if (column.measure().map(m -> m.numerator().isSketch()).orElse(query.stated().hasSketches())) {
+      return SKETCHING;
+    }
+    return column.isAdditive() ? 0 : ROUNDING;
   }
 
   private String key(WindowRange period, List<String> group) {

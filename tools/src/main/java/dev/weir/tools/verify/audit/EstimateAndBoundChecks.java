@@ -1,5 +1,6 @@
 package dev.weir.tools.verify.audit;
 
+import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
@@ -76,7 +77,7 @@ final class EstimateAndBoundChecks {
         absent.forEach(
             group -> breaches.add(ContractBreachKind.UNLISTED, answer.at(group + " has no row")));
       }
-    } else if (unsampled) {
+    } else if (unsampled && !query.stated().hasSketches()) {
       checkExactSelection(truth, absent);
     } else {
       scoreSelection(truth, absent);
@@ -88,7 +89,7 @@ final class EstimateAndBoundChecks {
       breaches.add(
           ContractBreachKind.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
     }
-    if (row.basis() == Basis.EXACT && !row.measures().stream().allMatch(PublishedBound::isExact)) {
+    if (!fitsBasis(row)) {
       breaches.add(ContractBreachKind.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.uncertain() && !query.isSelective()) {
@@ -96,6 +97,18 @@ final class EstimateAndBoundChecks {
           ContractBreachKind.MALFORMED,
           answer.at(row.group() + " is uncertain, and nothing selects rows"));
     }
+  }
+
+  private boolean fitsBasis(Row row) {
+    if (row.basis() != Basis.SKETCHED) {
+      return row.basis() != Basis.EXACT
+          || row.measures().stream().allMatch(PublishedBound::isExact);
+    }
+    return query.stated().hasSketches()
+        && IntStream.range(0, columns.size())
+            .filter(
+                i -> columns.get(i).measure().filter(m -> !m.numerator().isSketch()).isPresent())
+            .allMatch(i -> row.measures().get(i).isExact());
   }
 
   private void checkBounds(Row row, ExactWindowResult truth) {
@@ -129,7 +142,7 @@ final class EstimateAndBoundChecks {
     } else if (columns
         .get(column)
         .measure()
-        .filter(EstimateAndBoundChecks::neverMisses)
+        .filter(measure -> neverMisses(measure, row))
         .isPresent()) {
       boolean invented = Double.isNaN(truth) && !Double.isNaN(bound.estimate());
       if (invented || !bound.covers(truth, tolerance)) {
@@ -213,7 +226,11 @@ final class EstimateAndBoundChecks {
   }
 
   private static double tolerance(ResultColumn column) {
-    return column.measure().filter(measure -> measure.denominator().isEmpty()).isPresent()
+    return column
+            .measure()
+            .filter(measure -> measure.denominator().isEmpty())
+            .filter(measure -> measure.numerator().kind() != Aggregate.Kind.PERCENTILE)
+            .isPresent()
         ? 0
         : FRACTION_TOLERANCE;
   }
@@ -229,9 +246,10 @@ final class EstimateAndBoundChecks {
         breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));
   }
 
-  private static boolean neverMisses(Measure measure) {
+  private static boolean neverMisses(Measure measure, Row row) {
     return switch (measure.numerator().kind()) {
-      case SUM, PERCENTILE, DISTINCT -> false;
+      case SUM, DISTINCT -> false;
+      case PERCENTILE -> row.basis() == Basis.SKETCHED;
       case MIN, MAX -> true;
     };
   }

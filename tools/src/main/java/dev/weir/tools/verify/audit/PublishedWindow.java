@@ -118,6 +118,7 @@ final class PublishedWindow {
                     closing.eventsDecoded() == closing.events()
                         && closing.unlisted().values().stream().allMatch(PublishedBound::isExact))
         && rows().stream()
+            .filter(row -> row.basis() != Basis.SKETCHED)
             .allMatch(
                 row ->
                     !row.uncertain() && row.measures().stream().allMatch(PublishedBound::isExact));

@@ -71,6 +71,7 @@ final class RecountAudit {
 
   private static boolean isExact(PublishedWindow.Shard shard) {
     return shard.rows.stream()
+            .filter(row -> row.basis() != Basis.SKETCHED)
             .flatMap(row -> row.measures().stream())
             .allMatch(PublishedBound::isExact)
         && shard.rows.stream().noneMatch(ParsedResultRecord.Row::uncertain)

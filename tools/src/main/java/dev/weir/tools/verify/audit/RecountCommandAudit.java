@@ -71,7 +71,8 @@ public final class RecountCommandAudit {
           lastRun(query, report).stream()
               .filter(window -> window.windowStart() >= sinceMs.applyAsLong(query))
               .toList();
-      if (!run.isEmpty()) {
+      // A bill chooses its rows by the estimates of sketches, which the truth cannot foretell.
+      if (!run.isEmpty() && !(query.isSelective() && query.stated().hasSketches())) {
         bills.add(judge(query, run, breaches));
       }
     }
@@ -114,7 +115,7 @@ public final class RecountCommandAudit {
       }
       return new AuditReport.Bill(query.name(), run.size(), 0, printed.complaint());
     }
-    if (query.composition().isPresent()) {
+    if (query.composition().isPresent() || query.hasSketches()) {
       List<WindowRange> windows =
           run.stream().map(each -> new WindowRange(each.windowStart(), each.windowEnd())).toList();
       int rows =

@@ -186,6 +186,7 @@ public final class StrictResultParser {
     }
     return switch (row.get("basis").asText()) {
       case "exact" -> Basis.EXACT;
+      case "sketched" -> Basis.SKETCHED;
       case "sampled" -> Basis.SAMPLED;
       case "extrapolated" -> Basis.EXTRAPOLATED;
       default -> throw new IOException("'basis' is " + row.get("basis"));

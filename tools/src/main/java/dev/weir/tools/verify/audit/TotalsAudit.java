@@ -120,7 +120,7 @@ final class TotalsAudit {
       Query query, Measure measure, String kind, WindowRange span, List<String> key) {}
 
   private void judge(Total total, PublishedBound bound, double value) {
-    boolean isRatio = total.measure().denominator().isPresent();
+    boolean isRatio = !total.measure().isAdditive(); // So are sketches judged.
     double truth = Double.isNaN(value) && !isRatio ? 0 : value; // No values add up to nothing.
     boolean held = bound.covers(truth, isRatio ? RATIO_TOLERANCE : 0);
     if (bound.isExact()) {

@@ -11,7 +11,9 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.commons.math3.fraction.BigFraction;
@@ -19,7 +21,7 @@ import org.apache.commons.math3.fraction.BigFraction;
 /**
  * For one group, four exact numbers for each of a query's measures: its numerator, its denominator,
  * how many values went into the numerator, and for a MIN or MAX the value itself. The last number
- * counts its events.
+ * counts its events. A percentile or a distinct count also has all of its {@link ExactValues}.
  */
 public final class ExactGroupTotals {
 
@@ -33,23 +35,49 @@ public final class ExactGroupTotals {
   /** What each sum had no room for in 64 bits. Null until there is any. */
   private BigInteger[] carried;
 
+  /** By the first measure that reads them. */
+  private Map<Integer, ExactValues> values = Map.of();
+
+  /** As a census holds them. */
+  record Stored(List<BigInteger> slots, Map<Integer, ExactValues> values) {}
+
   private ExactGroupTotals(long[] sums) {
     this.sums = sums;
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static ExactGroupTotals of(BigInteger[] slots) {
+  static ExactGroupTotals of(Stored stored) {
+    BigInteger[] slots = stored.slots.toArray(BigInteger[]::new);
     ExactGroupTotals totals = new ExactGroupTotals(new long[slots.length]);
     for (int i = 0; i < slots.length; i++) {
       totals.sums[i] = slots[i].longValue();
       totals.carry(i, slots[i].subtract(BigInteger.valueOf(totals.sums[i])));
     }
+    totals.absorbValues(stored.values);
     return totals;
   }
 
   @JsonValue
-  BigInteger[] slots() {
-    return IntStream.range(0, sums.length).mapToObj(this::slot).toArray(BigInteger[]::new);
+  Stored stored() {
+    return new Stored(IntStream.range(0, sums.length).mapToObj(this::slot).toList(), values);
+  }
+
+  private ExactValues valuesAt(int index) {
+    values = values.isEmpty() ? new HashMap<>() : values;
+    return values.computeIfAbsent(index, first -> ExactValues.none());
+  }
+
+  private void absorbValues(Map<Integer, ExactValues> more) {
+    more.forEach((index, its) -> valuesAt(index).absorb(its));
+  }
+
+  private static int firstReader(Query query, int index) {
+    Aggregate state = query.measures().get(index).numerator().state();
+    int first = 0;
+    while (!query.measures().get(first).numerator().state().equals(state)) {
+      first++;
+    }
+    return first;
   }
 
   private BigInteger slot(int index) {
@@ -69,7 +97,7 @@ public final class ExactGroupTotals {
     if (isUndefined(measure, index)) {
       return Double.NaN;
     }
-    return measure.factor().equals(RationalFactor.ONE)
+    return measure.factor().equals(RationalFactor.ONE) && !measure.numerator().isSketch()
         ? numerator(measure, index).doubleValue() / denominator(measure, index).doubleValue()
         : decimal(query, index).orElseThrow().doubleValue();
   }
@@ -90,9 +118,24 @@ public final class ExactGroupTotals {
     if (isUndefined(measure, index)) {
       return Optional.empty();
     }
+    if (measure.numerator().isSketch()) {
+      return Optional.of(
+          ofValues(query, index)
+              .multiply(measure.factor().numerator())
+              .divide(measure.factor().denominator()));
+    }
     BigInteger above = measure.factor().numerator().multiply(numerator(measure, index));
     BigInteger below = measure.factor().denominator().multiply(denominator(measure, index));
     return Optional.of(new BigFraction(above, below));
+  }
+
+  private BigFraction ofValues(Query query, int index) {
+    Aggregate aggregate = query.measures().get(index).numerator();
+    ExactValues all = values.getOrDefault(firstReader(query, index), ExactValues.none());
+    return new BigFraction(
+        aggregate.kind() == Aggregate.Kind.DISTINCT
+            ? all.counts().size()
+            : all.percentile(aggregate.fraction()));
   }
 
   long events() {
@@ -101,14 +144,15 @@ public final class ExactGroupTotals {
 
   private boolean isUndefined(Measure measure, int index) {
     boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[SLOTS * index + 2] == 0;
-    return isNull || denominator(measure, index).signum() == 0;
+    return (isNull && measure.numerator().kind() != Aggregate.Kind.DISTINCT)
+        || denominator(measure, index).signum() == 0;
   }
 
   private BigInteger numerator(Measure measure, int index) {
     return switch (measure.numerator().kind()) {
       case SUM -> slot(SLOTS * index);
       case PERCENTILE, DISTINCT ->
-          throw new IllegalArgumentException("The verifier cannot check " + measure.name());
+          throw new IllegalArgumentException(measure.name() + " has values, and no slot");
       case MIN, MAX -> BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]));
     };
   }
@@ -130,6 +174,10 @@ public final class ExactGroupTotals {
       add(SLOTS * i + 2, hasValue ? times : 0);
       if (measure.isOfSums()) {
         add(SLOTS * i, times * value);
+      } else if (measure.numerator().isSketch()) {
+        if (hasValue && firstReader(query, i) == i) {
+          valuesAt(i).add(fields.get(measure.numerator().field()), times);
+        }
       } else if (hasValue) {
         add(SLOTS * i + EXTREME, flipped(measure, value));
       }
@@ -145,6 +193,7 @@ public final class ExactGroupTotals {
       add(i, other.sums[i]);
       carry(i, other.carried == null ? BigInteger.ZERO : other.carried[i]);
     }
+    absorbValues(other.values);
     return this;
   }
 

@@ -1,0 +1,51 @@
+package dev.weir.core.adhoc;
+
+import dev.weir.core.aggregate.SketchBounds;
+import dev.weir.core.compose.AdHocQuery;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Job;
+import dev.weir.core.sketch.Sketch;
+import dev.weir.core.sketch.SkippedRuns;
+import java.util.List;
+
+/** Bounds one percentile or distinct count of every group. Each round is one draw. */
+final class RoundSketches {
+
+  private final AdHocQuery query;
+  private final Aggregate aggregate;
+  private final RoundBounds.Sample sample;
+  private final SkippedRuns runs;
+
+  /** Takes what each group has {@linkplain dev.weir.core.aggregate.SketchColumn#drawn drawn}. */
+  RoundSketches(
+      AdHocQuery query, Aggregate aggregate, RoundBounds.Sample sample, List<Sketch> drawn) {
+    this.query = query;
+    this.aggregate = aggregate;
+    this.sample = sample;
+    runs =
+        new SkippedRuns(drawn.stream().map(each -> each.atOdds(sample.unreadPerRead())).toList());
+  }
+
+  /**
+   * In whole units.
+   *
+   * @param count the bound on the group's number of values
+   */
+  Bound of(Sketch read, Sketch drawn, Bound count) {
+    Sketch all;
+    if (query.job().bounds() == Job.Bounds.WORST_CASE || Double.isInfinite(count.high())) {
+      all = read.copy();
+      all.allowForMissing((double) sample.unreadOffsets());
+    } else {
+      all = drawn.atOdds(sample.unreadPerRead());
+      runs.allowFor(all, count);
+    }
+    return query.boundOf(aggregate, all);
+  }
+
+  Bound ofUnseenGroup(Bound count) {
+    Sketch none = SketchBounds.newSketch(aggregate.kind());
+    return of(none, none, count);
+  }
+}
