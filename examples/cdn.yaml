@@ -1,5 +1,6 @@
 # Traffic through a content delivery network, from access logs that have no keys:
 #   {"site":"shop.example","pop":"fra","cache":"hit","status":200,"bytes":48213,"latency_ms":12}
+# `weir generate --example cdn` sends such events.
 topic: requests
 namespace: cdn
 
@@ -23,7 +24,7 @@ queries:
              SUM(bytes) / 1e6 AS megabytes,
              100 * COUNT(*) FILTER (WHERE cache = 'hit') / COUNT(*) AS hit_percent
       FROM requests
-      GROUP BY TUMBLE(INTERVAL '5' SECOND), site, pop
+      GROUP BY TUMBLE(INTERVAL '10' SECOND), site, pop
 
   origin_latency:
     target: 10%
@@ -31,7 +32,8 @@ queries:
     sql: >
       SELECT site,
              AVG(latency_ms) AS mean_latency_ms,
-             COUNT(*) FILTER (WHERE latency_ms > 1000) AS slow
+             COUNT(*) FILTER (WHERE latency_ms > 1000) AS slow,
+             PERCENTILE(latency_ms, 0.99) AS p99_latency_ms
       FROM requests
       WHERE cache <> 'hit' AND status BETWEEN 200 AND 299
-      GROUP BY TUMBLE(INTERVAL '5' SECOND), site
+      GROUP BY TUMBLE(INTERVAL '10' SECOND), site

@@ -49,7 +49,7 @@ export class RunningTotal {
     this.#summary = summary;
     const { total } = summary;
     // A name that is misspelt must not look like a campaign that has spent nothing.
-    const unknown = !summary.windows || (!summary.pick_seen && total.basis === 'exact');
+    const unknown = !summary.windows || (!summary.pick_seen && words.isSettled(total));
     const bound = total.measures[this.measure.name];
     const quality = words.qualityOfBound(bound, total, this.view.query.target);
     fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period.name, summary)}`);
@@ -57,7 +57,7 @@ export class RunningTotal {
     fill(this.#range, !summary.windows ? 'The job has no window in this period.' : unknown
       ? `No such ${words.noun(this.view.field)} has events in this period. Check its spelling, capitals included.`
       : [words.badge(quality), this.#rangeInWords(bound, summary)]);
-    const inexact = Object.values(total.measures).some(each => each.low !== each.high);
+    const inexact = !words.isSettled(total);
     fill(this.#outlook, [
       inexact && !summary.past_tolerance && words.whenExact(this.view.job, summary),
       hasLateEvents(summary) && `Up to ${words.whole(summary.events_late + summary.events_wild)} events in the stream came too late or had no usable time, not necessarily these. They are left out.`,
@@ -88,6 +88,7 @@ export class RunningTotal {
     const pace = this.#pace();
     const advice = pace && this.unit.money ? ` Plan on ${full(pace)}.` : '';
     if (bound.high !== null && !(open && words.dwarfs(bound))) return `Between ${full(bound.low)} and ${full(bound.high)} with ${words.percent(confidence)} confidence${proviso}.${advice}`;
+    if (!open && words.isSketch(this.measure)) return `At least ${full(bound.low ?? 0)}. Too few events were read to give an upper limit.`;
     return `At least ${full(bound.low ?? 0)}. Some input is unread, so there is no ${bound.high === null ? '' : 'useful '}upper limit until it is recounted.`
       + (pace ? ` Plan on ${full(pace)}.` : '');
   }

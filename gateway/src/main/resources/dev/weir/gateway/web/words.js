@@ -67,8 +67,8 @@ export function unitOf(measure) {
   if (measure.kind === 'ratio' && measure.field === null && measure.scale === 1) {
     return { full: finePercent, axis: percent };
   }
+  if (['count', 'distinct'].includes(measure.kind) && measure.scale === 1) return { full: whole, axis: compact };
   if (measure.field?.endsWith('_micros') && measure.scale === 1) return money;
-  if (measure.kind === 'count' && measure.scale === 1) return { full: whole, axis: compact };
   return { full: value => (Math.abs(value) < 1000 ? significant : whole)(value), axis: compact };
 }
 
@@ -142,7 +142,7 @@ export function audit({ checked, held, confidence, alarm, by_basis: byBasis }, w
 export const because = rows =>
   [...new Set(rows.flatMap(row => row.reasons))].map(reason => REASONS.get(reason) ?? reason).join('; ');
 
-const weakestBasis = rows => ['extrapolated', 'sampled'].find(basis => rows.some(row => row.basis === basis)) ?? 'exact';
+const weakestBasis = rows => ['extrapolated', 'sampled', 'sketched'].find(basis => rows.some(row => row.basis === basis)) ?? 'exact';
 
 /** A malformed event marks every row of its window, whichever group sent it, and makes none less certain. */
 const isDegraded = row => row.reasons.some(reason => reason !== 'invalid_input');
@@ -162,10 +162,16 @@ export const badge = (quality, title) => element(`span.badge.${quality}`, { titl
 export const badges = rows =>
   [badge(weakestBasis(rows)), rows.some(isDegraded) && badge('degraded'), rows.some(row => row.late) && badge('late')];
 
+export const isSketch = measure => ['percentile', 'distinct'].includes(measure.kind);
+
+/** Whether no recount could narrow a row. */
+export const isSettled = row => ['exact', 'sketched'].includes(row.basis);
+
 export function glossary(query) {
   const meanings = {
     exact: 'Every event was counted. There is no error.',
     recounted: 'Estimated at the time, and counted exactly from the log since.',
+    ...(query.measures.some(isSketch) && { sketched: 'Every event was read. Percentiles and distinct counts come from compact summaries, so they keep a narrow band.' }),
     sampled: `Every event was seen, and a random sample was read in full. The truth is in the band at least ${percent(query.confidence)} of the time.`,
     extrapolated: `Some events were skipped unseen. The band makes the same promise, if they were like the ones that were read.`,
     degraded: `The band is wider than ±${percent(query.target)}, or events were missing. Go by the band, not the line.`,

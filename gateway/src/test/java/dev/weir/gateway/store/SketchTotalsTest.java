@@ -73,7 +73,7 @@ class SketchTotalsTest {
     assertThat(live.bounds().get(2).estimate()).isEqualTo(1 + 180 + 135);
     assertThat(total(later, 3 * QUARTER)).isEqualTo(live);
 
-    Query query = later.job().queries().get(0);
+    Query query = later.job(2).orElseThrow().queries().get(0);
     var aggregates = query.measures().stream().flatMap(Measure::aggregates).toList();
     var range = new ExactSums.Stretch(timeOf(QUARTER), timeOf(3 * QUARTER));
     ExactSums bill = OldData.readFor(() -> new ExactSums(later, query, aggregates, range));
@@ -162,7 +162,7 @@ class SketchTotalsTest {
   }
 
   private static RangeContributions span(ResultStore from, int end) {
-    Query query = from.job().queries().get(0);
+    Query query = from.job(3).or(() -> from.job(2)).orElseThrow().queries().get(0);
     return OldData.readFor(() -> from.totals().span(query, timeOf(QUARTER), timeOf(end)));
   }
 

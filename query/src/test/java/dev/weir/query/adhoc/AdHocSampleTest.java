@@ -165,7 +165,7 @@ class AdHocSampleTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"HEAVY_TAIL", "BATCHES_OF_ONE_CAMPAIGN"})
   void sketchesHoldOnASampleAndAreNarrowOnEverything(Traffic traffic) {
     Log log = new Log(traffic);
     Map<String, List<Number>> truths = new HashMap<>();

@@ -1,5 +1,7 @@
 package dev.weir.tools.traffic;
 
+import static dev.weir.tools.traffic.AsciiBuffer.starting;
+
 import com.dynatrace.hash4j.random.PseudoRandomGenerator;
 import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
 import java.util.stream.Stream;
@@ -40,10 +42,6 @@ final class AccessLogWriter implements TrafficRecordEncoder {
   private final AsciiBuffer out = new AsciiBuffer(1024);
   private final PseudoRandomGenerator random =
       PseudoRandomGeneratorProvider.splitMix64_V1().create();
-
-  private static byte[][] starting(String prefix, String words) {
-    return AsciiBuffer.table(Stream.of(words.split(" ", -1)).map(word -> prefix + word));
-  }
 
   /** A response's size is the ad event's price, which is lognormal unless a scenario says not. */
   @Override

@@ -101,4 +101,9 @@ final class AsciiBuffer {
   byte[] copy() {
     return Arrays.copyOf(buffer, length);
   }
+
+  /** A table of some words that spaces separate, each after a prefix. */
+  static byte[][] starting(String prefix, String words) {
+    return table(Stream.of(words.split(" ", -1)).map(word -> prefix + word));
+  }
 }

@@ -7,7 +7,8 @@ public enum ExampleJob {
   PACING("impressions"),
   PACING_SOURCES("impressions"),
   YAHOO("ad_events"),
-  ACCESS_LOG("access_log");
+  ACCESS_LOG("access_log"),
+  CDN("requests");
 
   private final String topic;
 
@@ -30,6 +31,7 @@ public enum ExampleJob {
       case PACING, PACING_SOURCES -> new EventWriter(traffic);
       case YAHOO -> new YahooEventWriter();
       case ACCESS_LOG -> new AccessLogWriter();
+      case CDN -> new CdnLogWriter();
     };
   }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ExampleJobTest {
 
   @ParameterizedTest
-  @CsvSource({"YAHOO, 100, 0.31, 0.36", "ACCESS_LOG, 12, 0.87, 0.93"})
+  @CsvSource({"YAHOO, 100, 0.31, 0.36", "ACCESS_LOG, 12, 0.87, 0.93", "CDN, 50, 1, 1"})
   void anExamplesEventsAreValidForItsJobAndFillAllItsGroups(
       ExampleJob example, int groups, double leastPassing, double mostPassing) {
     Job job = JobFile.parse(JobFile.read(Path.of("../examples", example + ".yaml")));

@@ -1,5 +1,6 @@
 package dev.weir.lab.flink;
 
+import dev.weir.lab.flink.SqlResultPublisher.Shape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import org.apache.flink.types.Row;
 
 /**
  * The examples other than pacing, in plain Flink SQL: its Kafka connector, its JSON format and
- * two-phase aggregation. Each gives rows of the window's time, one group field and the measures.
+ * two-phase aggregation. Each gives rows of the window's time, the group fields and the measures.
  */
 enum ExampleSqlJob {
   /**
@@ -31,7 +32,8 @@ enum ExampleSqlJob {
             FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)
             WHERE event_type = 'view')
       GROUP BY window_start, window_end, window_time, campaign_id""",
-      new SqlResultPublisher.Shape("campaign_views", "campaign_id", List.of("views"), 2000)),
+      2000,
+      new Shape("campaign_views", List.of("campaign_id"), List.of("views"), List.of())),
 
   ACCESS_LOG(
       "access_log",
@@ -47,8 +49,44 @@ enum ExampleSqlJob {
             FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)
             WHERE status < 400 AND NOT REGEXP(LOWER(agent), 'bot|crawler|spider'))
       GROUP BY window_start, window_end, window_time, `section`""",
-      new SqlResultPublisher.Shape(
-          "sections", "section", List.of("requests", "bytes_sent", "mobile", "referred"), 0));
+      0,
+      new Shape(
+          "sections",
+          List.of("section"),
+          List.of("requests", "bytes_sent", "mobile", "referred"),
+          List.of())),
+
+  /** The two queries are one union, so that Flink reads and parses the topic once. */
+  CDN(
+      "requests",
+      """
+      site STRING, pop STRING, `cache` STRING, status INT, `bytes` BIGINT, latency_ms INT,
+      ts TIMESTAMP_LTZ(3) METADATA FROM 'timestamp', WATERMARK FOR ts AS ts - INTERVAL '0.001' SECOND""",
+      """
+      SELECT window_time, site, pop, COUNT(*) AS requests, SUM(`bytes`) / 1e6 AS megabytes,
+        1e2 * COUNT(*) FILTER (WHERE `cache` = 'hit') / COUNT(*) AS hit_percent,
+        CAST(NULL AS DOUBLE) AS mean_latency_ms, CAST(NULL AS BIGINT) AS slow,
+        CAST(NULL AS DOUBLE) AS p99_latency_ms
+      FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)
+      GROUP BY window_start, window_end, window_time, site, pop
+      UNION ALL
+      SELECT window_time, site, '', CAST(NULL AS BIGINT), CAST(NULL AS DOUBLE), CAST(NULL AS DOUBLE),
+        AVG(CAST(latency_ms AS DOUBLE)), COUNT(*) FILTER (WHERE latency_ms > 1000),
+        PERCENTILE(latency_ms, 0.99)
+      FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)
+      WHERE `cache` <> 'hit' AND status BETWEEN 200 AND 299
+      GROUP BY window_start, window_end, window_time, site""",
+      0,
+      new Shape(
+          "traffic",
+          List.of("site", "pop"),
+          List.of("requests", "megabytes"),
+          List.of("hit_percent")),
+      new Shape(
+          "origin_latency",
+          List.of("site"),
+          List.of("slow"),
+          List.of("mean_latency_ms", "p99_latency_ms")));
 
   /** An ad's campaign. */
   public static final class CampaignOf extends ScalarFunction {
@@ -74,21 +112,24 @@ enum ExampleSqlJob {
   private final String query;
 
   @SuppressWarnings("ImmutableEnumChecker") // Its list is immutable.
-  private final SqlResultPublisher.Shape shape;
+  private final List<Shape> shapes;
 
-  ExampleSqlJob(String topic, String columns, String query, SqlResultPublisher.Shape shape) {
+  private final long latenessMs;
+
+  ExampleSqlJob(String topic, String columns, String query, long latenessMs, Shape... shapes) {
     this.topic = topic;
     this.columns = columns;
     this.query = query;
-    this.shape = shape;
+    this.latenessMs = latenessMs;
+    this.shapes = List.of(shapes);
   }
 
   String topic() {
     return topic;
   }
 
-  SqlResultPublisher.Shape shape() {
-    return shape;
+  SqlResultPublisher publisher(String bootstrap, String results) {
+    return new SqlResultPublisher(bootstrap, results, latenessMs, shapes);
   }
 
   /**

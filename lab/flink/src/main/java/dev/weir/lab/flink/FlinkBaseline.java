@@ -52,7 +52,7 @@ public final class FlinkBaseline implements Callable<Integer> {
   @Option(
       names = "--example",
       defaultValue = "pacing",
-      description = "pacing, yahoo or access-log. The last two have only the sql variant.")
+      description = "pacing, yahoo, access-log or cdn. All but pacing have only the sql variant.")
   private String example;
 
   @Option(names = "--results", defaultValue = "weir.results", description = "The results topic.")
@@ -162,7 +162,7 @@ public final class FlinkBaseline implements Callable<Integer> {
     job.rows(environment, options, Path.of(System.getProperty("weir.examples")))
         .keyBy(row -> 0, Types.INT)
         .window(JobVariant.windows())
-        .process(new SqlResultPublisher(bootstrap, results, job.shape()), Types.VOID)
+        .process(job.publisher(bootstrap, results), Types.VOID)
         .setParallelism(1)
         .name("publish");
   }

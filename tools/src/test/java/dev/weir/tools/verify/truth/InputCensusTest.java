@@ -180,7 +180,7 @@ class InputCensusTest {
     truth.add(cdn, request("miss", 300, 9_000L));
 
     assertThat(values(truth, cdn.queries().get(0), "s", "p")).containsExactly(5, 2.5, 20);
-    assertThat(values(truth, cdn.queries().get(1), "s")).containsExactly(2_000, 1);
+    assertThat(values(truth, cdn.queries().get(1), "s")).containsExactly(2_000, 1, 2_980);
   }
 
   private static ParsedEvent request(String cache, long status, Long latencyMs) {
