@@ -2,7 +2,7 @@ package dev.weir.core.fetch;
 
 /** What a fetch of input is for, which decides its turn under a quota or on a slow link. */
 public enum FetchPriority {
-  /** The rest of a live window that has ended. It may borrow from the quota's next moment. */
+  /** The rest of a live window that is overdue. It may borrow from the quota's next moment. */
   CLOSING,
 
   /** An open window. */

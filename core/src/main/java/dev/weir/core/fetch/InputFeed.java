@@ -54,7 +54,7 @@ public final class InputFeed {
 
   /** What its fetches are for at present. */
   public FetchPriority priority(long nowMs) {
-    return reader.isClosing(nowMs) ? FetchPriority.CLOSING : FetchPriority.LIVE;
+    return reader.isOverdue(nowMs) ? FetchPriority.CLOSING : FetchPriority.LIVE;
   }
 
   /** Whether anything has been fetched and not yet scanned. */

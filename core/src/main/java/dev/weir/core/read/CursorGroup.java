@@ -463,7 +463,7 @@ public final class CursorGroup {
     return !decodesAll() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
   }
 
-  boolean isClosing(long nowMs) {
+  private boolean isClosing(long nowMs) {
     return ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
   }
 

@@ -370,9 +370,13 @@ final class LoadShedder {
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
   }
 
+  /** Whether a cursor has used up half of the lag that it is allowed at a close. */
+  boolean isOverdue(PartitionCursor cursor, long nowMs) {
+    return nowMs > cursor.windowEndMs() + schedule.readerLagMs() / 2;
+  }
+
   private double leastOffsets(PartitionCursor cursor, double usualBatches, long nowMs) {
-    boolean isOverdue = nowMs > cursor.windowEndMs() + schedule.readerLagMs() / 2;
-    boolean isDear = decodesAllItReads || (isOverdue && cursor.timeShare.isPaced());
+    boolean isDear = decodesAllItReads || (isOverdue(cursor, nowMs) && cursor.timeShare.isPaced());
     double batches = isDear ? LEAST_BATCHES_IF_DEAR : usualBatches;
     return batches * cursor.growth.batchOffsets();
   }
@@ -412,9 +416,13 @@ final class LoadShedder {
   /**
    * Whether a cursor may wait for more input, so that its next range is longer. A circular sample
    * fetches about a batch and a half that it does not use, so a very short one is not worth its
-   * cost.
+   * cost. Under a quota, the last stretch of a window waits to be one range, which leaves the quota
+   * to the close.
    */
   private boolean mayAwaitMorePassable(PartitionCursor cursor, long nowMs) {
+    if (cursor.timeShare.isPaced() && nowMs > cursor.windowEndMs() - schedule.readerLagMs()) {
+      return cursor.expectsMorePassable() && !isOverdue(cursor, nowMs);
+    }
     return cursor.expectsMorePassable()
         && nowMs < cursor.windowEndMs()
         && (double) (nowMs - cursor.timeShare.turnMs()) < 2 * roundMs;

@@ -417,9 +417,10 @@ public final class Reader {
         : OptionalLong.empty();
   }
 
-  /** Whether it has yet to finish a live window that has ended, and will shed to do so. */
-  public boolean isClosing(long nowMs) {
-    return !setup.keepsOrder() && live.isClosing(nowMs);
+  /** Whether it has yet to finish a live window that it would usually have finished by now. */
+  public boolean isOverdue(long nowMs) {
+    return !setup.keepsOrder()
+        && live.ready().stream().anyMatch(cursor -> live.shedder().isOverdue(cursor, nowMs));
   }
 
   /** Tells it whether a merger that publishes results must share this reader's core. */

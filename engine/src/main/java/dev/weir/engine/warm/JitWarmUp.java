@@ -125,6 +125,7 @@ public final class JitWarmUp implements WorkerThread.Task {
       compiledMs = totalMs;
       measuredMs = nowMs;
       if (dryRun != null) {
+        dryRun.hearOthers();
         double othersShare = dryRun.shareThatOthersRead();
         wouldHelp |= dryRun.shareRead() >= othersShare && othersShare < SKIPPING_BELOW;
         dryRun.merge();

@@ -18,7 +18,10 @@ import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
+import dev.weir.kafka.log.BrokerClient;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Supplier;
@@ -38,6 +41,7 @@ final class LiveInputDryRun implements AutoCloseable {
   private final ReaderThreads readerThreads;
   private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
   private final NodeStatusFollower statuses;
+  private final List<NodeStatus> heard = new ArrayList<>();
   private long opened;
   private long askedMs;
 
@@ -77,10 +81,17 @@ final class LiveInputDryRun implements AutoCloseable {
     return arrived > 0 ? (double) read / arrived : 0;
   }
 
-  /** The same of all readers that have reported since the last call; 1 if none has. */
-  double shareThatOthersRead() {
-    List<NodeStatus> heard = new ArrayList<>();
+  /** Takes in the reports that have come since the last call, and any fetch quotas in them. */
+  void hearOthers() {
+    heard.clear();
     statuses.poll(heard::add);
+    Map<String, Map<String, Long>> quotas = new HashMap<>();
+    heard.stream().filter(its -> its.eventsPerSecond() > 0).forEach(its -> quotas.put(its.node(), its.fetchQuotas()));
+    BrokerClient.joinFetchQuotas(List.copyOf(quotas.values()));
+  }
+
+  /** As {@link #shareRead}, of all readers that were last heard; 1 if none was. */
+  double shareThatOthersRead() {
     double arriving = heard.stream().mapToDouble(NodeStatus::eventsPerSecond).sum();
     double read =
         heard.stream().mapToDouble(its -> its.eventsPerSecond() * its.openedShare()).sum();

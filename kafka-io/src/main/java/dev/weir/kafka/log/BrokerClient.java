@@ -472,6 +472,11 @@ public final class BrokerClient implements AutoCloseable {
     return FetchGate.OF_THIS_PROCESS.quotas(Time.SYSTEM.hiResClockMs());
   }
 
+  /** See {@link FetchGate#joinOthers}. */
+  public static void joinFetchQuotas(List<Map<String, Long>> ofOtherReaders) {
+    FetchGate.OF_THIS_PROCESS.joinOthers(ofOtherReaders, Time.SYSTEM.hiResClockMs());
+  }
+
   /** Says what its fetches of input are for from now on, those that are waiting included. */
   public void fetchAs(FetchPriority newPriority) {
     priority = newPriority;

@@ -1,6 +1,11 @@
 package dev.weir.kafka.log;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
+
 import dev.weir.core.fetch.FetchPriority;
+import java.util.Collection;
+import java.util.LongSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -68,11 +73,9 @@ final class FetchGate {
 
   private static final class Broker {
     final FetchQuota quota;
+    final SideShare side = new SideShare(SIDE_SHARE_OF_QUOTA);
     long liveBytes;
     long heldBackMs = Long.MIN_VALUE / 2;
-
-    /** Until then, fetches that are not live have had their {@link #SIDE_SHARE}. */
-    long sideSpentUntilMs = Long.MIN_VALUE / 2;
 
     /** Its last response, if that was larger than asked for: a broker sends at least one batch. */
     long batchBytes;
@@ -94,14 +97,10 @@ final class FetchGate {
   /** One that gives way waits until this share of a quota's limit has gone unused. */
   private static final double UNUSED_SHARE = 0.95;
 
-  /**
-   * The most of a quota that counts and recounts take from live reading. Each window that misses
-   * input calls for both, so with no limit they would make the next one miss input too.
-   */
-  private static final double SIDE_SHARE = 0.1;
+  private static final double SIDE_SHARE_OF_QUOTA = 0.1;
 
-  /** They may save that share up for this long, since a count needs it all just before a cutoff. */
-  private static final long SIDE_SAVINGS_MS = 5000;
+  /** It is larger, since a link's unused moments are lost, and a quota's are not. */
+  private static final double SIDE_SHARE_OF_LINK = 0.25;
 
   /** An urgent fetch may spend this far ahead. A broker counts over eleven seconds. */
   private static final long OVERDRAFT_MS = 700;
@@ -119,6 +118,7 @@ final class FetchGate {
   private static final long REPORTED_FOR_MS = 10_000;
 
   private final SlowLink link = new SlowLink();
+  private final SideShare linkSide = new SideShare(SIDE_SHARE_OF_LINK);
   private final Map<String, Broker> brokers = new HashMap<>();
   private final Set<Fetch> waiting = new LinkedHashSet<>();
   private final Set<Fetch> inFlight = new HashSet<>();
@@ -152,7 +152,7 @@ final class FetchGate {
   }
 
   private Turn turnOf(Fetch fetch, long nowMs) {
-    boolean hasShare = nowMs >= brokerAt(fetch.broker, nowMs).sideSpentUntilMs;
+    boolean hasShare = linkSide.isLeft(nowMs) && brokerAt(fetch.broker, nowMs).side.isLeft(nowMs);
     boolean hasWaited = nowMs - fetch.firstAskedMs >= LONGEST_GIVING_WAY_MS;
     return switch (fetch.priority.get()) {
       case CLOSING -> Turn.URGENT;
@@ -220,10 +220,8 @@ final class FetchGate {
     Broker broker = brokerAt(fetch.broker, nowMs);
     broker.liveBytes += fetch.givesWay() ? 0 : response.bytes();
     if (!fetch.isLive() && !fetch.givesWay()) {
-      double worthMs = (double) response.bytes() / (SIDE_SHARE * broker.quota.pacePerMs(nowMs));
-      broker.sideSpentUntilMs =
-          Math.max(broker.sideSpentUntilMs, nowMs - SIDE_SAVINGS_MS)
-              + Math.min(SIDE_SAVINGS_MS, (long) worthMs);
+      broker.side.spend(response.bytes(), broker.quota.pacePerMs(nowMs), nowMs);
+      linkSide.spend(response.bytes(), link.bytesPerMs(nowMs), nowMs);
     }
     boolean isFull = (double) response.bytes() > 0.9 * fetch.expectedBytes;
     behindMs = isFull && fetch.isLive() && fetch.wantedBytes >= LEAST_READ_BYTES ? nowMs : behindMs;
@@ -273,6 +271,19 @@ final class FetchGate {
           }
         });
     return quotas;
+  }
+
+  /** Tells a process that has just started the {@link #quotas} of each other reader. */
+  synchronized void joinOthers(Collection<? extends Map<String, Long>> theirQuotas, long nowMs) {
+    Map<String, LongSummaryStatistics> byBroker =
+        theirQuotas.stream()
+            .flatMap(quotas -> quotas.entrySet().stream())
+            .collect(groupingBy(Map.Entry::getKey, summarizingLong(Map.Entry::getValue)));
+    byBroker.forEach(
+        (address, shares) -> {
+          double equalPerMs = (double) shares.getSum() / 1e3 / (double) (shares.getCount() + 1);
+          brokerAt(address, nowMs).quota.expectAsNewcomer(equalPerMs, nowMs);
+        });
   }
 
   private Broker brokerAt(String address, long nowMs) {

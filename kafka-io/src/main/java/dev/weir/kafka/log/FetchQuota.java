@@ -51,6 +51,8 @@ final class FetchQuota {
   private int cutsInARow;
   private double beforeCutsPerMs;
   private double tokens;
+  private double newcomersPerMs;
+  private long newUntilMs = Long.MIN_VALUE;
 
   FetchQuota(long nowMs) {
     updatedMs = nowMs;
@@ -62,7 +64,7 @@ final class FetchQuota {
 
   /** This process's share of the quota, as of the last throttle. */
   long bytesPerSecond() {
-    return Math.round(1e3 * allowedPerMs);
+    return Math.round(1e3 * sharePerMs());
   }
 
   /** The bytes that may be fetched in each millisecond. It is infinite if no quota is known. */
@@ -94,6 +96,27 @@ final class FetchQuota {
     }
   }
 
+  /**
+   * Tells a process that has just started what it may expect beside the others. It has too few bytes
+   * in the broker's window to show its share. This counts only once it is throttled itself, since it
+   * may have a quota of its own.
+   */
+  void expectAsNewcomer(double bytesPerMs, long nowMs) {
+    if (newcomersPerMs == 0) {
+      newcomersPerMs = bytesPerMs;
+      newUntilMs = nowMs + WINDOW_MS;
+    }
+  }
+
+  /** The least share that it takes, while all that it knows is from its first seconds. */
+  private double expectedPerMs() {
+    return learntMs < newUntilMs ? newcomersPerMs : 0;
+  }
+
+  private double sharePerMs() {
+    return Math.max(allowedPerMs, expectedPerMs());
+  }
+
   private void learn(long throttleMs) {
     boolean isInARow = updatedMs - learntMs < SETTLED_MS + WINDOW_MS;
     cutsInARow = isInARow && cutsInARow <= MOST_CUTS_IN_A_ROW ? cutsInARow + 1 : 1;
@@ -112,10 +135,11 @@ final class FetchQuota {
     if (settledForMs < 0 && !isTakingBack()) {
       // The window is full, so there is room only for as much as is leaving it.
       double leaving = fetchedAgo(WINDOW_MS, SETTLED_MS) / (SETTLED_MS - WINDOW_MS);
-      return USED_SHARE * Math.max(allowedPerMs / 8, Math.min(allowedPerMs, leaving));
+      double least = Math.max(allowedPerMs / 8, expectedPerMs());
+      return USED_SHARE * Math.max(least, Math.min(allowedPerMs, leaving));
     }
     double rise = Math.pow((double) Math.max(0, settledForMs) / RISE_MS, 3);
-    return USED_SHARE * allowedPerMs + rise * (allowedPerMs / 2 + EQUAL_RISE_BYTES_PER_MS);
+    return USED_SHARE * sharePerMs() + rise * (sharePerMs() / 2 + EQUAL_RISE_BYTES_PER_MS);
   }
 
   private double fetchedAgo(long fromMs, long toMs) {

@@ -39,6 +39,11 @@ final class SlowLink {
     return isSlow(nowMs) ? bytesPerMs * (double) allowedMs() : Double.POSITIVE_INFINITY;
   }
 
+  /** It is infinite unless the link is slow. */
+  double bytesPerMs(long nowMs) {
+    return isSlow(nowMs) ? bytesPerMs : Double.POSITIVE_INFINITY;
+  }
+
   /** Rests for the next moment, if it is slow and a commit is soon due. */
   void keepClear(long dueInMs, long nowMs) {
     if (dueInMs <= CLEAR_AHEAD_FETCHES * usualMs) {

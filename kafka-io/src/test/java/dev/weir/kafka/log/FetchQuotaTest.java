@@ -6,12 +6,12 @@ import dev.weir.core.fetch.FetchPriority;
 import dev.weir.kafka.log.FetchGate.Fetch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.common.metrics.MetricConfig;
 import org.apache.kafka.common.metrics.stats.Rate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fetches on a simulated clock, from a broker that measures them with Kafka's own {@link Rate}. */
 class FetchQuotaTest {
@@ -115,11 +115,16 @@ class FetchQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUOTA-2, a node that starts under a spent quota gets little of it",
-      withExceptions = AssertionError.class)
   void aNodeThatStartsUnderASpentQuotaHasMostOfItsHalfAfterOneWindow() {
     assertThat(leastShareOfANewNode()).isGreaterThan(0.3);
+  }
+
+  @Test
+  void othersQuotasDoNotSlowANewNodeThatIsNeverThrottled() {
+    FetchGate gate = new FetchGate();
+    gate.joinOthers(List.of(Map.of(BROKER, 1000L)), nowMs);
+
+    assertThat(gate.paceBytesPerMs(BROKER, nowMs)).isInfinite();
   }
 
   /** In its second ten seconds, at the worst of twelve moments to join a node in a burst. */
@@ -133,7 +138,9 @@ class FetchQuotaTest {
       first.arrivingPerMs = 6000;
       broker.run(burstSeconds);
       Client second = broker.connect(new FetchGate(), 3000);
-      broker.run(10);
+      broker.run(2);
+      second.gate.joinOthers(List.of(first.gate.quotas(broker.nowMs)), broker.nowMs);
+      broker.run(8);
       broker.run(10);
       least = Math.min(least, second.fetched / 10e3 / broker.quotaPerMs);
     }

@@ -24,6 +24,7 @@ class SlowLinkTest {
 
   private final class Connection {
     final String broker;
+    FetchPriority priority = FetchPriority.LIVE;
     long fetched;
     private Fetch fetch;
     private FetchTiming coming;
@@ -41,7 +42,7 @@ class SlowLinkTest {
         fetch = null;
       }
       if (coming == null) {
-        fetch = fetch == null ? new Fetch(broker, FETCH_BYTES, () -> FetchPriority.LIVE) : fetch;
+        fetch = fetch == null ? new Fetch(broker, FETCH_BYTES, () -> priority) : fetch;
         gate.admit(fetch, nowMs).ifPresent(this::send);
       }
     }
@@ -142,6 +143,19 @@ class SlowLinkTest {
     Fetch recount = new Fetch("broker", FETCH_BYTES, () -> FetchPriority.SPARE);
     assertThat(gate.admit(recount, nowMs)).isEmpty();
     assertThat(gate.admit(recount, nowMs + 500)).isPresent();
+  }
+
+  @Test
+  void countsOfUnreadInputLeaveMostOfTheLinkToLiveReading() {
+    gate.answeredIn(roundTripMs);
+    List<Connection> connections = IntStream.range(0, 6).mapToObj(Connection::new).toList();
+    connections.subList(2, 6).forEach(each -> each.priority = FetchPriority.COUNTING);
+    run(connections, 7L * FETCH_BYTES / bytesPerMs + 30_000);
+    connections.forEach(each -> each.fetched = 0);
+    run(connections, 30_000);
+
+    long live = connections.get(0).fetched + connections.get(1).fetched;
+    assertThat(live / (30e3 * bytesPerMs)).isBetween(0.6, 0.8);
   }
 
   @Test
