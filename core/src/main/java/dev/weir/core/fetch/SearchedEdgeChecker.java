@@ -33,6 +33,7 @@ final class SearchedEdgeChecker {
     private int looksLacking;
     private boolean isFalse;
     private boolean isAbandoned;
+    private boolean beginsSoundBatch;
 
     /** {@code isWanted} says whether anybody would still hear the verdict. */
     Edge(Place place, long timeMs, BooleanSupplier isWanted) {
@@ -49,6 +50,11 @@ final class SearchedEdgeChecker {
       return looksLacking == 0 && !isFalse;
     }
 
+    /** A search also stops at a record that its producer stamped, which starts no window. */
+    boolean isConfirmedAsStart() {
+      return isConfirmed() && (beginsSoundBatch || place.isRecorded() || place.stampMs() < 0);
+    }
+
     boolean isFalse() {
       return isFalse;
     }
@@ -63,6 +69,8 @@ final class SearchedEdgeChecker {
     void hear(Optional<? extends EventBatch> batch) {
       edge.isAbandoned |= batch.isEmpty();
       edge.isFalse |= batch.filter(this::refutes).isPresent();
+      edge.beginsSoundBatch |=
+          batch.filter(its -> its.isSound() && its.baseOffset() == edge.place.offset()).isPresent();
       edge.looksLacking -= batch.isPresent() ? 1 : 0;
     }
 

@@ -3,11 +3,9 @@ package dev.weir.core.fetch;
 import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
-import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.fetch.SearchedEdgeChecker.Edge;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.PartitionWindowOffsets;
-import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +29,7 @@ import java.util.stream.Stream;
  *
  * <p>An old record that its producer stamped in the future misleads a search by time. It then finds
  * an offset before the window's start, which shows if that start is known. So when a start has to
- * be looked up too, the batch there is fetched, to see that a broker stamped it.
+ * be looked up too, the batch there must be one that a broker stamped.
  *
  * <p>A record with a false offset misleads it too, so a {@link SearchedEdgeChecker} confirms each
  * edge or has it withdrawn. The broker may be too slow to send records in time. Until it does, an
@@ -48,8 +46,6 @@ public final class WindowOffsetFinder {
 
   /** A search that nobody has asked about for this long is dropped. */
   private static final long FORGET_MS = 2000;
-
-  private static final int EDGE_BYTES = 256 << 10;
 
   private record Key(long windowMs, int partition) implements Comparable<Key> {
     @Override
@@ -101,7 +97,7 @@ public final class WindowOffsetFinder {
         return LeaderWindowOffsets.WITHDRAWN;
       }
       return new LeaderWindowOffsets(
-          start != null && start.isConfirmed()
+          start != null && start.isConfirmedAsStart()
               ? edges.from()
               : PartitionWindowOffsets.UNKNOWN_START,
           edges.to(),
@@ -356,14 +352,8 @@ public final class WindowOffsetFinder {
         attempt.finish();
       }
     }
-    Map<Integer, Want> wants = new TreeMap<>();
     this.<Place>ask(
-        broker,
-        lacking,
-        log::locateUncommitted,
-        Attempt::startMs,
-        (attempt, place) -> hearStart(attempt, place, wants),
-        () -> confirmStarts(broker, lacking, wants));
+        broker, lacking, log::locateUncommitted, Attempt::startMs, this::hearStart, () -> {});
   }
 
   /** Begins a check of a place, unless the last one was of that place and may still succeed. */
@@ -384,53 +374,18 @@ public final class WindowOffsetFinder {
     return edge;
   }
 
-  private void hearStart(Attempt attempt, Place place, Map<Integer, Want> wants) {
+  private void hearStart(Attempt attempt, Place place) {
     if (!isUsable(attempt, place)) {
       return;
     }
     attempt.search.start = check(attempt, attempt.search.start, place, attempt.startMs());
-    if (place.isRecorded()) {
-      record(attempt, place.offset());
-      attempt.finish();
-      return;
-    }
     // In a topic that has replaced another, offset 0 says nothing of where a window began.
     boolean isStart = place.offset() > 0 || log.isOriginal(attempt.leader.topicId());
-    if (isStart && place.stampMs() >= 0) {
-      Want want =
-          new Want(attempt.partition(), attempt.leader.epoch(), place.offset(), Optional.empty());
-      wants.put(attempt.partition(), want.upTo(EDGE_BYTES));
-      return;
-    }
-    if (isStart && place.offset() == attempt.end.offset()) {
-      record(attempt, place.offset()); // The window is empty, and the log ends there.
+    boolean isEmpty = place.offset() == attempt.end.offset();
+    if (place.isRecorded() || (isStart && (place.stampMs() >= 0 || isEmpty))) {
+      record(attempt, place.offset());
     }
     attempt.finish();
-  }
-
-  /** A broker always sends a request's first batch whole, so larger ones come one at each try. */
-  private void confirmStarts(int broker, List<Attempt> attempts, Map<Integer, Want> wants) {
-    if (wants.isEmpty()) {
-      return;
-    }
-    log.fetchUncommitted(
-        broker,
-        List.copyOf(wants.values()),
-        answers -> {
-          for (Attempt attempt : attempts) {
-            Want want = wants.get(attempt.partition());
-            var fetched = answers.get(attempt.partition());
-            if (want != null && fetched != null && !fetched.batches().isEmpty()) {
-              EventBatch first = fetched.batches().get(0);
-              if (first.isSound()
-                  && first.baseOffset() == want.offset()
-                  && first.timestampMs() >= attempt.startMs()) {
-                record(attempt, want.offset());
-              }
-            }
-            attempt.finish();
-          }
-        });
   }
 
   /** Offsets are asked for by the topic's name, so it must still be the same topic. */

@@ -16,9 +16,9 @@ import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
-import dev.weir.kafka.log.BrokerClient;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,9 @@ final class LiveInputDryRun implements AutoCloseable {
     heard.clear();
     statuses.poll(heard::add);
     Map<String, Map<String, Long>> quotas = new HashMap<>();
-    heard.stream().filter(its -> its.eventsPerSecond() > 0).forEach(its -> quotas.put(its.node(), its.fetchQuotas()));
+    heard.stream()
+        .filter(its -> its.eventsPerSecond() > 0)
+        .forEach(its -> quotas.put(its.node(), its.fetchQuotas()));
     BrokerClient.joinFetchQuotas(List.copyOf(quotas.values()));
   }
 

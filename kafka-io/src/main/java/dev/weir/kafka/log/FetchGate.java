@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.summarizingLong;
 
 import dev.weir.core.fetch.FetchPriority;
 import java.util.Collection;
-import java.util.LongSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;

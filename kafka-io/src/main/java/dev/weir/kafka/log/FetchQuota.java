@@ -97,9 +97,9 @@ final class FetchQuota {
   }
 
   /**
-   * Tells a process that has just started what it may expect beside the others. It has too few bytes
-   * in the broker's window to show its share. This counts only once it is throttled itself, since it
-   * may have a quota of its own.
+   * Tells a process that has just started what it may expect beside the others. It has too few
+   * bytes in the broker's window to show its share. This counts only once it is throttled itself,
+   * since it may have a quota of its own.
    */
   void expectAsNewcomer(double bytesPerMs, long nowMs) {
     if (newcomersPerMs == 0) {

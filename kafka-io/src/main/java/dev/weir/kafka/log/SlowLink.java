@@ -22,6 +22,9 @@ final class SlowLink {
   /** TCP's slow start can take this many round trips over a link that is wide and long. */
   private static final int SLOW_START_ROUND_TRIPS = 8;
 
+  /** A response raises the limit by at most this share of its bytes. */
+  private static final double EARNED_SHARE = 2 / 3.0;
+
   private static final long CLEAR_FOR_MS = 100;
 
   /** Before a commit it rests this many times as long as a fetch takes, for partials to pass. */
@@ -86,13 +89,17 @@ final class SlowLink {
     quickMs = response.tookMs() <= TRICKLE_MS ? nowMs : quickMs;
   }
 
-  /** A response that comes in time may have been short, so it only gives a lower limit. */
+  /**
+   * A response that comes in time may have been short, so it only gives a lower limit. And it earns
+   * room only by its size: a shaper lets a few through at once after a rest, however slow its rate.
+   */
   private void revise(FetchTiming response, double seenPerMs) {
     if (response.bytes() == 0) {
       return;
     }
     double least = response.tookMs() > allowedMs() ? bytesPerMs / 2 : bytesPerMs;
-    bytesPerMs = Math.max(least, Math.min(2 * bytesPerMs, seenPerMs));
+    double earned = EARNED_SHARE * (double) response.bytes() / (double) allowedMs();
+    bytesPerMs = Math.max(least, Math.min(bytesPerMs + Math.min(bytesPerMs, earned), seenPerMs));
   }
 
   private long allowedMs() {

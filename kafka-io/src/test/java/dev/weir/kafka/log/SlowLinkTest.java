@@ -159,6 +159,16 @@ class SlowLinkTest {
   }
 
   @Test
+  void aShapersBurstAfterARestQueuesLessThanAThirdOfASecond() {
+    cross(TRICKLING);
+    for (int i = 0; i < 5; i++) {
+      cross(new FetchTiming(5000, 1, 0, 0));
+    }
+
+    assertThat(admit().orElseThrow() / bytesPerMs).isLessThan(333);
+  }
+
+  @Test
   void responsesThatWaitedInTheSocketDoNotFreeALink() {
     cross(new FetchTiming(1_800_000, 1, 1000, 0));
     for (int i = 0; i < 10; i++) {
