@@ -108,6 +108,15 @@ public final class GroupSketches {
     return bytes;
   }
 
+  /** No less than {@link #write} would write. */
+  public long wireBytes() {
+    long bytes = (long) Long.BYTES * size() + groups.names().start(size());
+    for (SketchColumn column : columns) {
+      bytes += column.wireBytes();
+    }
+    return bytes;
+  }
+
   /** The heap that its groups take. It does not depend on how its arrays grew. */
   public long bytes() {
     long bytes = size() * fixedBytesEach() + groups.names().start(size());

@@ -156,6 +156,11 @@ public final class SketchColumn implements StateColumn {
     return sketches[group] == null ? 0 : sketches[group].heapBytes();
   }
 
+  /** No less than they take when written. A histogram's numbers are then a few bytes each. */
+  long wireBytes() {
+    return aggregate.kind() == Aggregate.Kind.PERCENTILE ? sketchBytes / 3 : sketchBytes;
+  }
+
   /** What the sketches themselves take. */
   public long sketchBytes() {
     return sketchBytes;

@@ -76,11 +76,15 @@ final class ComposedWindowBuilder {
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new LinkedHashMap<>();
     boundUnlisted(whole, most, least);
+    boolean hasNoSum = most.isEmpty();
+    if (stated.hasSketches()) {
+      most.put(Result.Unlisted.EVENTS, whole.answer().unlisted().get(columns.nameOf(0)));
+    }
     boolean mayLackARow =
         drawnOn.unlisted[0] > 0
             && (!columns.breakdown
                 || columns.others.length > 0
-                || ((selector.selects() || most.isEmpty() || drawnOn.unopened > 0)
+                || ((selector.selects() || hasNoSum || drawnOn.unopened > 0)
                     && selector.mayQualify(ofUnseen, candidates)));
     boolean isOffTarget = rows.hasOneOffTarget() || totals.hasDropped() || mayLackARow;
     var answer = new Result.Answer(stated, rows.rows(), most, rows.reasons(true, isOffTarget));

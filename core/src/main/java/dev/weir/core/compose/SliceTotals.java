@@ -2,6 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.job.Measure;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class SliceTotals {
 
   private static final String USUAL_VALUE = "twelve chars";
 
+  /** About the heap of a sketch of thousands of events. */
+  private static final int USUAL_SKETCH_BYTES = 6000;
+
   private final PaneColumns columns;
   private final SliceRoom room;
 
@@ -59,7 +63,10 @@ final class SliceTotals {
     dropped = new DroppedGroups(columns);
   }
 
-  /** About how many groups it has room for, if their values are as long as a usual id. */
+  /**
+   * About how many groups it has room for, if their values are as long as a usual id, and their
+   * sketches full.
+   */
   long roomInGroups() {
     int values = columns.composition.stated().groupBy().size();
     List<String> usual = Collections.nCopies(values, USUAL_VALUE);
@@ -67,6 +74,9 @@ final class SliceTotals {
       return room.filledBytes() / PaneTotals.bytesCharged(columns, usual);
     }
     long bytesEach = PaneTotals.bytesOf(columns, 1, GroupNames.spell(usual).length, 0);
+    for (Measure measure : columns.query.measures()) {
+      bytesEach += measure.numerator().isSketch() ? USUAL_SKETCH_BYTES : 0;
+    }
     return Math.min(room.groups(), room.filledBytes() / bytesEach);
   }
 

@@ -200,7 +200,7 @@ public record Result(
   /**
    * One query's part of the result.
    *
-   * @param unlisted for each sum and count
+   * @param unlisted for each sum and count, and perhaps for {@link Unlisted#EVENTS}
    * @param absentParts for a breakdown's pane: for each whole, the bounds on a part without a row
    */
   public record Answer(
@@ -232,9 +232,16 @@ public record Result(
    */
   public record Unlisted(double together, double each, double likely) {
 
+    /** The name under which a query with sketches counts events. No measure can have it. */
+    public static final String EVENTS = "\0events";
+
     /** With nothing known but the worst case. */
     public Unlisted(double together, double each) {
       this(together, each, together);
+    }
+
+    public Unlisted plus(double worstCase) {
+      return new Unlisted(together + worstCase, each + worstCase, likely + worstCase);
     }
   }
 

@@ -167,6 +167,9 @@ public final class ResultBuilder {
         unlisted.put(measure.name(), unlisted(source, measure.factor(), skipped));
       }
     }
+    if (sketches != null && query.composition().isEmpty()) {
+      unlisted.put(Result.Unlisted.EVENTS, unlisted(0, RationalFactor.ONE, skipped));
+    }
     boolean isCrowded = anyRowCrowded || evicted.filter(lost -> lost.unlisted(0) > 0).isPresent();
     Set<Reason> reasons = reasons(isCrowded, !offTarget);
     return new Result.Answer(query, rows, unlisted, reasons, absentParts(skipped));
@@ -356,15 +359,6 @@ public final class ResultBuilder {
         return Result.Basis.SAMPLED;
       }
     }
-    if (sketches == null) {
-      return Result.Basis.EXACT;
-    }
-    // Sketches alone may not show that other groups lack their rows, and that a recount is due.
-    boolean listsAll =
-        unlistedWorstCases[0] == 0
-            && !(output.breakdown() && sums.breakdown(output).unassigned(0) > 0);
-    return listsAll || query.measures().stream().anyMatch(Measure::isAdditive)
-        ? Result.Basis.SKETCHED
-        : Result.Basis.SAMPLED;
+    return sketches == null ? Result.Basis.EXACT : Result.Basis.SKETCHED;
   }
 }

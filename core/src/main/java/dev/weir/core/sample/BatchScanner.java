@@ -51,6 +51,7 @@ public final class BatchScanner {
   private final Job job;
   private final int terms;
   private final long sketchedSources;
+  private final long heapBytesOfRoom;
   private final Decoder decoder;
   private final Rejects rejects;
   private final StratumTable strata;
@@ -83,6 +84,7 @@ public final class BatchScanner {
     job = compiled.job();
     terms = compiled.terms().size();
     sketchedSources = compiled.sketchedSources();
+    heapBytesOfRoom = heapBytesOfStratum(compiled);
     rejects = setup.rejects();
     decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(compiled.channels());
@@ -301,16 +303,32 @@ public final class BatchScanner {
     return strata.size();
   }
 
-  /** How much of the partial's room is taken. A long name takes that of several strata. */
+  /**
+   * How much of the partial's room is taken. A long name takes that of several strata, and sketches
+   * that of as many as have their heap.
+   */
   public int roomUsed() {
+    long bytes = 0;
+    for (SketchRecorder sketches : sampler.sketches) {
+      bytes += sketches.bytes();
+    }
+    return roomOfStrata() + (int) (bytes / heapBytesOfRoom);
+  }
+
+  int roomOfStrata() {
     return room - strata.roomLeft();
   }
 
-  /** About how many bytes of rows, blocks and sketches the partial holds. */
+  /** About how many bytes of rows and of blocks the partial holds. */
   public long detailBytes() {
-    long bytes = rows.bytes() + blockSums.bytes();
+    return rows.bytes() + blockSums.bytes();
+  }
+
+  /** The most that sketches add to the partial of one shard. */
+  long sketchWireBytes() {
+    long bytes = 0;
     for (SketchRecorder sketches : sampler.sketches) {
-      bytes += sketches.bytes();
+      bytes += sketches.wireBytesOfLargestShard();
     }
     return bytes;
   }

@@ -21,16 +21,19 @@ public final class PartialSizeLimit {
 
   /** Whether a scanner's partial should be finished before it reads more. */
   public boolean isNear(BatchScanner scanner) {
-    return bytesPerRoom * scanner.roomUsed() + (double) scanner.detailBytes() > largestBytes / 2.0;
+    return bytesPerRoom * scanner.roomOfStrata()
+            + (double) (scanner.detailBytes() + scanner.sketchWireBytes())
+        > largestBytes / 2.0;
   }
 
   /** Finishes a scanner's partial, and learns from its largest shard. */
   public BatchScanner.Output finish(BatchScanner scanner, Partial.Header header) {
-    int room = scanner.roomUsed();
+    int room = scanner.roomOfStrata();
+    long sketchBytes = scanner.sketchWireBytes();
     long detailBytes = scanner.detailBytes();
     BatchScanner.Output output = scanner.finish(header);
     int largest = output.partials().stream().mapToInt(Partial::bytes).max().orElse(0);
-    long ofStrata = largest - detailBytes / output.partials().size();
+    long ofStrata = largest - sketchBytes - detailBytes / output.partials().size();
     if (room >= LEAST_ROOM_TO_LEARN_FROM && ofStrata > 0) {
       // It falls slowly, since the next partial may be sampled where this one was exact.
       bytesPerRoom = Math.max((double) ofStrata / room, 0.9 * bytesPerRoom);

@@ -98,6 +98,10 @@ final class SketchRecorder {
     return Arrays.stream(byShard).mapToLong(GroupSketches::bytes).sum();
   }
 
+  long wireBytesOfLargestShard() {
+    return Arrays.stream(byShard).mapToLong(GroupSketches::wireBytes).max().orElse(0);
+  }
+
   void clear() {
     Arrays.stream(byShard).forEach(GroupSketches::clear);
   }

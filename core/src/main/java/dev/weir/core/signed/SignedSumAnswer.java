@@ -48,6 +48,9 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
         most.put(sum.name(), split.unlisted().get(sum.name()));
       }
     }
+    if (split.unlisted().containsKey(Result.Unlisted.EVENTS)) {
+      most.put(Result.Unlisted.EVENTS, split.unlisted().get(Result.Unlisted.EVENTS));
+    }
     boolean offTarget = rows.stream().anyMatch(r -> r.reasons().contains(Result.Reason.ACCURACY));
     return new SignedSumAnswer(
         new Result.Answer(query, rows, most, flagged(split.reasons(), offTarget)), least);

@@ -302,23 +302,32 @@ public final class ResultParts {
       doubt(field("start_doubt"), result.edges().start());
       doubt(field("end_doubt"), result.edges().end());
     }
+    Map<String, Result.Unlisted> byMeasure = new LinkedHashMap<>(answer.unlisted());
+    Result.Unlisted events = byMeasure.remove(Result.Unlisted.EVENTS);
+    if (events != null) {
+      field("unlisted_events");
+      unlisted(0, events);
+    }
     field("unlisted").raw("{");
     String comma = "";
-    for (var measure : answer.unlisted().entrySet()) {
-      Result.Unlisted most = measure.getValue();
-      json.raw(comma).string(measure.getKey()).raw(":{\"low\":");
-      json.number(signed.leastUnlisted().getOrDefault(measure.getKey(), 0.0));
-      field("high").number(most.together());
-      if (most.each() < most.together()) {
-        field("each").number(most.each());
-      }
-      if (most.likely() < most.together()) {
-        field("likely").number(most.likely());
-      }
-      json.raw("}");
+    for (var measure : byMeasure.entrySet()) {
+      json.raw(comma).string(measure.getKey()).raw(":");
+      unlisted(signed.leastUnlisted().getOrDefault(measure.getKey(), 0.0), measure.getValue());
       comma = ",";
     }
     return json.raw("}");
+  }
+
+  private void unlisted(double least, Result.Unlisted most) {
+    json.raw("{\"low\":").number(least);
+    field("high").number(most.together());
+    if (most.each() < most.together()) {
+      field("each").number(most.each());
+    }
+    if (most.likely() < most.together()) {
+      field("likely").number(most.likely());
+    }
+    json.raw("}");
   }
 
   private void countsBySource(boolean withEvents) {

@@ -53,17 +53,15 @@ final class UncertainCutAnswer {
     for (ResultColumn column : columns) {
       if (column.isAdditive() && most.containsKey(column.name())) {
         Measure sum = column.measure().orElseThrow();
-        double more = allowance.above(sum);
-        Result.Unlisted was = most.get(column.name());
-        most.put(
-            column.name(),
-            new Result.Unlisted(was.together() + more, was.each() + more, was.likely() + more));
+        most.put(column.name(), most.get(column.name()).plus(allowance.above(sum)));
         if (allowance.job().isSigned(sum)) {
           double low = least.getOrDefault(column.name(), 0.0) - allowance.below(sum);
           least.put(column.name(), Math.max(Bound.NO_LOW, low));
         }
       }
     }
+    most.computeIfPresent(
+        Result.Unlisted.EVENTS, (name, was) -> was.plus(allowance.edges().mayLack()));
     boolean onTarget =
         answer.rows().stream().noneMatch(row -> widen(row).reasons().contains(Reason.ACCURACY));
     return new SignedSumAnswer(

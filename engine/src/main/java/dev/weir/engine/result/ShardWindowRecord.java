@@ -28,6 +28,7 @@ import java.util.OptionalDouble;
  * @param eventsWild in event time, those whose time is null or too far ahead
  * @param eventsLateError how far the late and the wild may each be from the truth
  * @param bySource empty unless some column rests on only some of the query's sources
+ * @param unlistedEvents as a count's {@code unlisted} would be; null unless the query has a sketch
  * @param startDoubt null unless one of its cuts is unsound, and so is {@code endDoubt}
  * @param asCut null, or beside an unsound cut the record of what lies between the cuts
  * @param lateFromMs the late events' own times are from this until {@code lateToMs}. Both are 0 if
@@ -54,6 +55,7 @@ public record ShardWindowRecord(
     @JsonProperty("late_to") long lateToMs,
     Map<String, SubsetCounts> bySource,
     Map<String, Ceiling> unlisted,
+    Ceiling unlistedEvents,
     boolean degraded,
     List<String> reasons,
     boolean late,
@@ -177,6 +179,6 @@ public record ShardWindowRecord(
         return false;
       }
     }
-    return true;
+    return unlistedEvents == null || Objects.equals(unlistedEvents.high(), 0.0);
   }
 }

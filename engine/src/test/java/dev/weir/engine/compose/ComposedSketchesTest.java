@@ -18,6 +18,7 @@ import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.compose.OrderStream.Order;
 import dev.weir.engine.compose.OrderStream.Reading;
 import dev.weir.engine.merge.ResultParts;
+import dev.weir.engine.result.ShardWindowRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -142,6 +143,22 @@ class ComposedSketchesTest {
     assertThat(new String(blocks.get(0).jsonRows().get(0), UTF_8))
         .contains("\"basis\":\"sketched\"")
         .doesNotContain("\"sketch\"");
+  }
+
+  @Test
+  void aWindowRecordSaysHowManyEventsTheGroupsWithoutARowMayHave() {
+    var stream = new OrderStream(SQL.formatted(HOP, "shop"), true, 30, 1000, 1);
+
+    List<ShardWindowRecord> records =
+        stream.run(4, pane -> pane < 3 ? Reading.EXACT : Reading.END_UNREAD).stream()
+            .flatMap(window -> ResultParts.composed(stream.job, window, false).stream())
+            .flatMap(part -> ShardWindowRecord.parse(part).stream())
+            .toList();
+
+    assertThat(records)
+        .map(each -> each.unlistedEvents().high())
+        .containsExactly(0.0, SHARDS * 100.0);
+    assertThat(records.get(1).unlisted()).containsOnlyKeys("net");
   }
 
   private static List<Result.Row> rowsOf(List<ComposedWindow> windows) {

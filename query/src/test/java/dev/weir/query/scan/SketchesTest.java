@@ -191,7 +191,11 @@ class SketchesTest {
 
     List<Result> results = new Pipeline(USUAL, random).window(sales, () -> Budget.EXACT);
 
-    assertThat(rows(results, 1).values()).singleElement().matches(row -> !row.basis().isSettled());
+    assertThat(results)
+        .map(result -> result.answers().get(1))
+        .filteredOn(answer -> !RecountResultBuilder.isExact(answer))
+        .singleElement()
+        .matches(answer -> answer.unlisted().get(Result.Unlisted.EVENTS).together() == 1);
     assertThat(rows(results, 0).get(List.of("s")).measures().get(4).estimate()).isEqualTo(2);
   }
 
