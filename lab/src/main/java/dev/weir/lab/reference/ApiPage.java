@@ -64,7 +64,7 @@ final class ApiPage {
     requests.add(
         List.of(
             code((method.equals("get") ? "" : method.toUpperCase(Locale.ROOT) + " ") + path),
-            (request.get("summary").asText() + ". " + meaning(request)).strip(),
+            request.get("summary").asText(),
             String.join(", ", names)));
   }
 

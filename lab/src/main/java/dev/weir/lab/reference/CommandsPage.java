@@ -1,46 +1,42 @@
 package dev.weir.lab.reference;
 
+import java.util.TreeMap;
 import static dev.weir.lab.reference.MarkdownPage.code;
 
 import dev.weir.cli.Weir;
-import dev.weir.tools.Tools;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
-/** Gives what {@code --help} says of each command that a release has. */
+/** Gives what {@code --help} says of each command, apart from the tools, which have their own page. */
 final class CommandsPage {
   private static final List<String> HEADER = List.of("Flag", "");
-  private static final Set<String> COMMON = Set.of("--bootstrap", "--kafka-config");
+  private static final Set<String> COMMON = Set.of("--bootstrap", "--kafka-config", "--namespace");
 
   private CommandsPage() {}
 
   static String text() {
     List<CommandSpec> commands =
-        Stream.of(Weir.commandLine(Weir.class), Tools.commandLine())
-            .flatMap(line -> line.getSubcommands().values().stream())
+        Weir.commandLine(Weir.class).getSubcommands().values().stream()
             .map(CommandLine::getCommandSpec)
             .toList();
     var page = new MarkdownPage("Commands", "the command's annotations");
     page.paragraph(
         """
         Run them with [the launcher](../reference.md#the-launcher). Each has `--help`, and exits 0 on success, 1 on a failure and 2 on a wrong command line.
-        A `TIME` is ISO 8601 (`2027-01-15T08:00:00Z`) or milliseconds since the epoch. Flags in bold are required. All that talk to Kafka take:
+        A `TIME` is ISO 8601 (`2027-01-15T08:00:00Z`) or milliseconds since the epoch. Flags in bold are required.
+        `generate` and `verify` have [their own page](../verifying.md). Commands that talk to Kafka, or about a running job, share these:
         """);
-    page.table(
-        HEADER,
-        commands.stream()
-            .flatMap(each -> flags(each, CommandsPage::isCommon).stream())
-            .distinct()
-            .toList());
+    Map<String, List<String>> common = new TreeMap<>();
+    commands.forEach(each -> flags(each, CommandsPage::isCommon).forEach(row -> common.put(row.get(0), row)));
+    page.table(HEADER, List.copyOf(common.values()));
     Map<List<List<String>>, String> firstWith = new HashMap<>();
     for (CommandSpec command : commands) {
       page.heading(command.name());

@@ -4,7 +4,6 @@ import dev.weir.engine.Metric;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.prometheusmetrics.PrometheusNamingConvention;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Lists each {@link Metric} under its name in Prometheus. */
@@ -17,7 +16,7 @@ final class MetricsPage {
     page.paragraph(
         "A node serves those of its roles and its job at `/metrics`. See [watching](../operating.md#watching).");
     page.table(
-        List.of("Metric", "Type", "Labels", "Meaning"),
+        List.of("Metric", "Meaning"),
         Stream.of(Metric.values()).map(MetricsPage::row).toList());
     return page.toString();
   }
@@ -25,10 +24,8 @@ final class MetricsPage {
   private static List<String> row(Metric metric) {
     Meter.Id id = metric.id();
     String name = id.getConventionName(new PrometheusNamingConvention());
-    return List.of(
-        MarkdownPage.code(id.getType() == Meter.Type.COUNTER ? name + "_total" : name),
-        id.getType().name().toLowerCase(Locale.ROOT),
-        String.join(", ", metric.labels()),
-        id.getDescription());
+    String suffix = id.getType() == Meter.Type.COUNTER ? "_total" : "";
+    String labels = metric.labels().isEmpty() ? "" : "{" + String.join(",", metric.labels()) + "}";
+    return List.of(MarkdownPage.code(name + suffix + labels), id.getDescription());
   }
 }
