@@ -10,7 +10,6 @@ import dev.weir.gateway.store.CoverageAudit.Slice;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.gateway.store.WindowResult;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -131,8 +130,14 @@ final class CoverageAuditMetrics {
       Function<Figure, Metric> metric, List<String> labels, Supplier<Optional<Score>> score) {
     for (Figure figure : FIGURES) {
       Supplier<Number> value = () -> score.get().map(figure.value).orElse(Double.NaN);
-      Gauge gauge = metric.apply(figure).gauge(meters, value, labels.toArray(String[]::new));
-      wanted.add(gauge.getId());
+      Metric named = metric.apply(figure);
+      String[] values = labels.toArray(String[]::new);
+      Meter.Id id = named.id().withTags(named.tags(values));
+      wanted.add(id);
+      // Micrometer warns of a gauge that is registered again.
+      if (meters.find(id.getName()).tags(id.getTags()).meter() == null) {
+        named.gauge(meters, value, values);
+      }
     }
   }
 
