@@ -93,6 +93,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 - [Recounts](recounts.md)
 - [One reader of results, and one scan of past input](one-reader-one-scan.md)
+- [One way to follow a topic](one-follower.md)
 - [Where the pacing trial's width came from](pacing-trial-width.md)
 - [Thin windows first, and why small nodes never recounted](thin-windows-first.md)
 - [How does a bill know that its input is whole?](whole-input.md)
@@ -140,6 +141,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Trying to break the rules on doubt, cuts and unused events](trying-the-three-rules.md)
 - [A suite that takes a quarter of an hour](suite.md)
 - [Proving that what users stored still opens](stored-jobs.md)
+- [Generating the reference](generated-reference.md)
 - [An audit of the promises](audit.md)
 - [How verify judges coverage and lateness](verifier.md)
 - [Random jobs against DuckDB](differential-test.md)

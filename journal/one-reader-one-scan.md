@@ -33,7 +33,7 @@ It still fetches each block's batch. A header that claims more rows than the log
 Cuts, `tail`, `status`, samples for `init` and `check`, the ledgers for `status`, and the export's second reading all go through `TopicReader`, which can now be driven a step at a time. Cuts do not share the follower's
 thread, since they are on the way to each close and their mending may block. Group membership and the export keep a consumer, since they need a consumer group, and so does `weir verify`, which must share no mistake.
 
-Three more classes looked like second followers. Each was read beside `TopicFollower` and `TopicReader`:
+Three more classes looked like second followers, and [were joined later](one-follower.md). Each was read beside `TopicFollower` and `TopicReader`:
 
 | Class | What was the same | What is its own |
 |---|---|---|

@@ -1,5 +1,7 @@
 package dev.weir.lab.e2e;
 
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +89,13 @@ class DamagedBatchIT {
       damage(kafka, TOPICS.job(), "job_file", 2);
       assertThatThrownBy(() -> JobManifest.read(kafka.settings(), TOPICS))
           .hasMessageContaining("damaged on every replica");
+
+      kafka.broker(2).kill();
+      try (var reader = new TopicReader(kafka.settings())) {
+        var sink = RecordSink.of(record -> {}).onDamage(RecordSink.Damage.MEND_OR_PASS_OVER);
+        assertThatThrownBy(() -> reader.readAll(TOPICS.job(), sink))
+            .hasMessageContaining("a replica that may have it does not answer");
+      }
     }
   }
 
