@@ -37,11 +37,14 @@ def names_in(answer: Any, at: str = "") -> set[str]:
     return {path for item in answer for path in names_in(item, at)} if isinstance(answer, list) else set()
 
 
-def differences(old: Any, new: Any, at: str = "") -> Iterator[str]:
-    """Where an answer no longer says what it did. It may have more members."""
+def differences(old: Any, new: Any, at: str = "", is_flagged: bool = False) -> Iterator[str]:
+    """Where an answer no longer says what it did. It may have more members, and a
+    total that is flagged for late or invalid events may allow for them, as the changelog warns."""
     if isinstance(old, dict) and isinstance(new, dict):
+        is_flagged |= any(reason in (new.get("reasons") or "") for reason in ("late_input", "invalid_input"))
         for name, value in old.items():
-            yield from differences(value, new.get(name, "absent"), f"{at}.{name}")
+            if not (is_flagged and name.endswith(("high", "pace", "basis", "degraded", "reasons"))):
+                yield from differences(value, new.get(name, "absent"), f"{at}.{name}", is_flagged)
     elif isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
         for index, (before, after) in enumerate(zip(old, new)):
             yield from differences(before, after, f"{at}[{index}]")
