@@ -2,6 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.cli.bill.Bill;
 import dev.weir.cli.bill.BillCsv;
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
@@ -83,11 +84,12 @@ final class BillOptions {
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
     List<ExactTotals> totals = source.totalsOf(settings, history, bill);
     double tolerance = history.job(history.latest()).tolerance();
-    if (new BillShortfalls(totals).needsSources(tolerance, accepted)) {
-      System.err.println(
-          "weir: Reading the input, since results may overstate what one of the sources"
-              + " has lost. With --accept, results are enough.");
-      totals = bill.recount(settings);
+    var shortfalls = new BillShortfalls(totals);
+    if (shortfalls.needsSources(tolerance, accepted)) {
+      totals = readInstead(settings, bill, "may overstate what one of the sources has lost");
+    } else if (!FormatFeature.LATE_TIMES.isIn(history.at(bill.range().fromMs()).format())
+        && shortfalls.needsLateTimes(tolerance, accepted)) {
+      totals = readInstead(settings, bill, "before job format 4 do not give late events' times");
     }
     judge(settings, history, totals, tolerance);
     if (bill.spansAnEdit()) {
@@ -101,6 +103,12 @@ final class BillOptions {
     }
     noteLeftOut(bill.leftOut());
     return BillCsv.print(bill, totals, System.out) ? 0 : 1;
+  }
+
+  private static List<ExactTotals> readInstead(KafkaSettings settings, Bill bill, String why) {
+    System.err.printf(
+        "weir: Reading the input, since results %s. With --accept, results are enough.%n", why);
+    return bill.recount(settings);
   }
 
   /** Refuses a bill that may be too short, and otherwise says what it lacks. */

@@ -35,6 +35,9 @@ public enum FormatFeature {
   /** A lagging reader lends ranges of offsets, and reports and plans name them. */
   LENT_RANGES(4),
 
+  /** A result says roughly when its late events happened. */
+  LATE_TIMES(4),
+
   /** Rows are published in blocks of columns too. */
   BLOCKS(4),
 

@@ -123,6 +123,16 @@ public final class BillShortfalls {
         && sourceBeyond(tolerance, open).isPresent();
   }
 
+  /** Whether it would be refused only for late events, some of which it did not read itself. */
+  public boolean needsLateTimes(double tolerance, Collection<ShortfallCause> accepted) {
+    List<Shortfall> open = open(accepted);
+    var others = open.stream().filter(each -> each.cause() != ShortfallCause.LATE_INPUT).toList();
+    return parts.stream()
+            .anyMatch(part -> part.guessesSources() && part.events(EventTiming.LATE) > 0)
+        && isBeyond(tolerance, open)
+        && !isBeyond(tolerance, others);
+  }
+
   /**
    * Throws a {@link SetupException} if those that are not accepted add up to more than a share of
    * the events, or of those of the sources on which some sum rests.

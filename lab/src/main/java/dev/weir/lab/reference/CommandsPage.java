@@ -1,6 +1,5 @@
 package dev.weir.lab.reference;
 
-import java.util.TreeMap;
 import static dev.weir.lab.reference.MarkdownPage.code;
 
 import dev.weir.cli.Weir;
@@ -9,13 +8,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
-/** Gives what {@code --help} says of each command, apart from the tools, which have their own page. */
+/**
+ * Gives what {@code --help} says of each command, apart from the tools, which have their own page.
+ */
 final class CommandsPage {
   private static final List<String> HEADER = List.of("Flag", "");
   private static final Set<String> COMMON = Set.of("--bootstrap", "--kafka-config", "--namespace");
@@ -35,7 +37,8 @@ final class CommandsPage {
         `generate` and `verify` have [their own page](../verifying.md). Commands that talk to Kafka, or about a running job, share these:
         """);
     Map<String, List<String>> common = new TreeMap<>();
-    commands.forEach(each -> flags(each, CommandsPage::isCommon).forEach(row -> common.put(row.get(0), row)));
+    commands.forEach(
+        each -> flags(each, CommandsPage::isCommon).forEach(row -> common.put(row.get(0), row)));
     page.table(HEADER, List.copyOf(common.values()));
     Map<List<List<String>>, String> firstWith = new HashMap<>();
     for (CommandSpec command : commands) {

@@ -16,8 +16,7 @@ final class MetricsPage {
     page.paragraph(
         "A node serves those of its roles and its job at `/metrics`. See [watching](../operating.md#watching).");
     page.table(
-        List.of("Metric", "Meaning"),
-        Stream.of(Metric.values()).map(MetricsPage::row).toList());
+        List.of("Metric", "Meaning"), Stream.of(Metric.values()).map(MetricsPage::row).toList());
     return page.toString();
   }
 

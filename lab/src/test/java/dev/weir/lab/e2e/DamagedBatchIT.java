@@ -1,7 +1,5 @@
 package dev.weir.lab.e2e;
 
-import dev.weir.kafka.follow.RecordSink;
-import dev.weir.kafka.follow.TopicReader;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,8 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.query.JobFile;
 import java.io.IOException;

@@ -327,6 +327,24 @@ class SourcesTest {
   }
 
   @Test
+  void aBillFromResultsNeedsLateEventsTimesOnlyIfTheVerdictRestsOnThem() {
+    assertThat(counted(0, 5000).needsLateTimes(0.001, List.of())).isTrue();
+    assertThat(counted(0, 5000).needsLateTimes(0.001, List.of(ShortfallCause.LATE_INPUT)))
+        .isFalse();
+    assertThat(counted(0, 500).needsLateTimes(0.001, List.of())).isFalse();
+    assertThat(counted(5000, 5000).needsLateTimes(0.001, List.of())).isFalse();
+  }
+
+  private BillShortfalls counted(long invalid, long late) {
+    Job job = job(OF_WINS);
+    var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
+    var counts = SubsetCounts.ofAnySource(invalid, late, 0);
+    totals.countEvents(
+        1_000_000, 1_000_000 - invalid - late, invalid, late, sum -> 0, any -> counts);
+    return new BillShortfalls(List.of(totals));
+  }
+
+  @Test
   void aBillFromResultsNeedsNoInputIfTheySayThatTheHeavySourceHadTheJunk() {
     Job job = job(PACING);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
