@@ -147,10 +147,13 @@ final class QueryCommand implements Callable<Integer> {
     }
     for (String topic : input.stampedByProducers()) {
       note(
-          "Producers stamp topic "
+          "Producers stamped topic "
               + topic
               + ", so the range holds the records whose own timestamps are in it, whenever they"
               + " arrived.");
+    }
+    for (String topic : input.compacted()) {
+      note("Topic " + topic + " is compacted. The answer is only of the events that it has kept.");
     }
     if (query.closeMs() > System.currentTimeMillis()) {
       note("The range has not closed yet. The answer is of the events that the log has now.");

@@ -101,6 +101,10 @@ public final class InputSettingsWatcher {
     return stamps != null && "LogAppendTime".equals(stamps.value());
   }
 
+  public static boolean isCompacted(Config config) {
+    return config.get("cleanup.policy").value().contains("compact");
+  }
+
   /**
    * Why a topic with these settings cannot be a job's input, and the command that fixes it.
    *
@@ -116,7 +120,7 @@ public final class InputSettingsWatcher {
           "Topic %s is stamped by its producers, but this job began on its brokers' stamps. %s%s"
               .formatted(topic, fix, "message.timestamp.type=LogAppendTime"));
     }
-    if (config.get("cleanup.policy").value().contains("compact")) {
+    if (isCompacted(config)) {
       return Optional.of(
           "Topic %s is compacted, which removes events without a trace. %s%s"
               .formatted(topic, fix, "cleanup.policy=delete"));

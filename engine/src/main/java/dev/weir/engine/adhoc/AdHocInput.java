@@ -1,5 +1,8 @@
 package dev.weir.engine.adhoc;
 
+import dev.weir.engine.InputSettingsWatcher;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import dev.weir.kafka.log.BlockingBatchFetcher;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.toMap;
 
@@ -49,6 +52,7 @@ public final class AdHocInput implements Sources.Numbering {
   private final InputPartitions partitions;
   private final List<TopicPartition> all;
   private final Set<String> stampedByProducers = new TreeSet<>();
+  private final Set<String> compacted = new TreeSet<>();
 
   /** The admin client is used until {@link #locate} returns. */
   public AdHocInput(KafkaSettings kafka, Admin admin, Job job) {
@@ -60,9 +64,11 @@ public final class AdHocInput implements Sources.Numbering {
       String topic = job.topics().get(source);
       if (Sources.has(read, source)) {
         counts.put(topic, partitionCount(topic));
-        if (!hasBrokersStamps(topic)) {
+        var config = InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions());
+        if (config.filter(InputSettingsWatcher::isStampedByBrokers).isEmpty()) {
           stampedByProducers.add(topic);
         }
+        config.filter(InputSettingsWatcher::isCompacted).ifPresent(any -> compacted.add(topic));
       }
     }
     partitions = new InputPartitions(List.of()).covering(counts);
@@ -79,14 +85,11 @@ public final class AdHocInput implements Sources.Numbering {
     }
   }
 
-  private boolean hasBrokersStamps(String topic) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    var type =
-        await(admin.describeConfigs(List.of(resource)).values().get(resource))
-            .get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
-    return type != null && "LogAppendTime".equals(type.value());
+  public Set<String> compacted() {
+    return compacted;
   }
 
+  /** After {@link #locate}, this includes topics that only came to be stamped by brokers later. */
   public Set<String> stampedByProducers() {
     return stampedByProducers;
   }
@@ -118,13 +121,14 @@ public final class AdHocInput implements Sources.Numbering {
     Map<TopicPartition, Long> ends = new CurrentLogEnds(kafka, admin).of(all);
     Map<TopicPartition, Long> visible = offsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     Map<TopicPartition, TimeSearch.Found> firsts = search.first(all, fromMs);
+    noteProducersStamps(firsts);
     Map<TopicPartition, TimeSearch.Found> beyond =
         search.first(
             all.stream().filter(p -> !stampedByProducers.contains(p.topic())).toList(), toMs);
     Map<TopicPartition, Long> starts =
         offsets(OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED);
     List<OffsetStretch> stretches = new ArrayList<>();
-    long retainedFromMs = fromMs;
+    long retainedFromMs = wholeFromMs(search, firsts, starts, fromMs);
     boolean isHeldBack = false;
     for (int number = 0; number < all.size(); number++) {
       TopicPartition partition = all.get(number);
@@ -136,11 +140,6 @@ public final class AdHocInput implements Sources.Numbering {
         long from = Math.max(first.offset(), start);
         isHeldBack |= end > Math.max(from, visible.get(partition));
         stretches.add(new OffsetStretch(number, from, Math.min(end, visible.get(partition))));
-        // It takes several older records to date the deleted ones, if any of them may be late.
-        long needed = isStampedByBrokers(number) ? 1 : BoundaryOffsetSearch.NEIGHBOURS;
-        if (start > 0 && from - start < needed) {
-          retainedFromMs = Math.max(retainedFromMs, first.stampMs() + 1);
-        }
       } else if (start > 0 && start == ends.get(partition)) {
         retainedFromMs = Math.max(retainedFromMs, System.currentTimeMillis());
       }
@@ -149,6 +148,51 @@ public final class AdHocInput implements Sources.Numbering {
         stretches,
         retainedFromMs > fromMs ? OptionalLong.of(retainedFromMs) : OptionalLong.empty(),
         isHeldBack);
+  }
+
+  /** A topic's setting says who stamps it now, and only its records say who did in the range. */
+  private void noteProducersStamps(Map<TopicPartition, TimeSearch.Found> firsts) {
+    try (var fetcher = BlockingBatchFetcher.ofUncommitted(kafka, partitions)) {
+      for (int number = 0; number < all.size(); number++) {
+        String topic = all.get(number).topic();
+        TimeSearch.Found first = firsts.get(all.get(number));
+        if (first != null && isStampedByBrokers(number)) {
+          fetcher.read(
+              number,
+              first.offset(),
+              first.offset() + 1,
+              RoundReaders.PATIENCE,
+              batch -> {
+                if (!batch.isStampedByBroker()) {
+                  stampedByProducers.add(topic);
+                }
+              });
+        }
+      }
+    }
+  }
+
+  /**
+   * The first time from {@code fromMs} on before which each trimmed partition has records enough to
+   * date its deleted ones. That takes several, if any of them may be late.
+   */
+  private long wholeFromMs(
+      TimeSearch search,
+      Map<TopicPartition, TimeSearch.Found> firsts,
+      Map<TopicPartition, Long> starts,
+      long fromMs) {
+    long laterMs = fromMs;
+    for (var first : firsts.entrySet()) {
+      long start = starts.get(first.getKey());
+      boolean mayBeLate = stampedByProducers.contains(first.getKey().topic());
+      long needed = mayBeLate ? BoundaryOffsetSearch.NEIGHBOURS : 1;
+      if (start > 0 && first.getValue().offset() - start < needed) {
+        laterMs = Math.max(laterMs, first.getValue().stampMs() + 1);
+      }
+    }
+    return laterMs == fromMs
+        ? fromMs
+        : wholeFromMs(search, search.first(all, laterMs), starts, laterMs);
   }
 
   private Map<TopicPartition, Long> offsets(OffsetSpec spec, IsolationLevel level) {

@@ -27,7 +27,7 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 public final class RoundReaders implements AutoCloseable {
 
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /** Twice the cores, since each waits for every fetch. Each also has buffers of some megabytes. */
   private static final int THREADS = Math.min(16, 2 * Runtime.getRuntime().availableProcessors());

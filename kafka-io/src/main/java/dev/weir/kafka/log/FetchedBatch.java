@@ -103,9 +103,13 @@ public final class FetchedBatch implements EventBatch {
     return visible ? header.countOrNull() : 0;
   }
 
+  public boolean isStampedByBroker() {
+    return header.timestampType() == TimestampType.LOG_APPEND_TIME;
+  }
+
   @Override
   public boolean isSound() {
-    return (!needsBrokersStamp || header.timestampType() == TimestampType.LOG_APPEND_TIME)
+    return (!needsBrokersStamp || isStampedByBroker())
         && (isMarker() || header.countOrNull() == nextOffset() - baseOffset());
   }
 
