@@ -1,5 +1,9 @@
 package dev.weir.engine.node;
 
+import java.util.Set;
+import static java.util.stream.Collectors.toMap;
+import dev.weir.engine.InputSettingsWatcher;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.format.FormatFeature;
@@ -217,6 +221,42 @@ final class JobBootstrap {
                   + " does not end in '.v' and a number.")
               .formatted(owner.get(), job.namespace()));
     }
+    List<String> taken = existing.isPresent() ? List.of() : persist(this::topicsOfOthers);
+    if (!taken.isEmpty()) {
+      throw new SetupException(
+          ("The job would take over %s, to which something other than Weir has written. Give it"
+                  + " another `namespace:`.")
+              .formatted(String.join(", ", taken)));
+    }
+  }
+
+  /**
+   * The topics that have a new job's names, but are in use by another program. Nodes write to a
+   * topic only once its brokers stamp it, and one that an operator made for them is empty.
+   */
+  private List<String> topicsOfOthers() {
+    Set<String> present = await(admin.listTopics().names());
+    if (present.contains(topics.job())) {
+      return List.of();
+    }
+    List<String> cut = InputTopicFacts.namesByArrival(inputs);
+    List<TopicSpec> specs = new ArrayList<>(TopicSpec.unsharded(topics, byArrival));
+    specs.addAll(JobTopicMaintainer.specsOf(topics, job, 1, cut::contains));
+    return specs.stream()
+        .map(TopicSpec::name)
+        .distinct()
+        .filter(topic -> present.contains(topic) && isWrittenWithProducersStamps(topic))
+        .toList();
+  }
+
+  private boolean isWrittenWithProducersStamps(String topic) {
+    Map<TopicPartition, OffsetSpec> ends =
+        await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions().stream()
+            .collect(toMap(each -> new TopicPartition(topic, each.partition()), any -> OffsetSpec.latest()));
+    return await(admin.listOffsets(ends).all()).values().stream().anyMatch(end -> end.offset() > 0)
+        && InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
+            .filter(config -> !InputSettingsWatcher.isStampedByBrokers(config))
+            .isPresent();
   }
 
   /** The topics that are needed to agree a manifest. */
@@ -255,9 +295,9 @@ final class JobBootstrap {
         && isEmpty(topics.decisions())) {
       throw new SetupException(
           ("Topic %s has results, but %s and %s, which say what was published, are empty. Windows"
-                  + " would be published twice. Give the job a new `namespace:`, or delete all"
-                  + " topics that begin with '%s.' to begin again.")
-              .formatted(topics.results(), ledger, topics.decisions(), job.namespace()));
+                  + " would be published twice. Give the job a new `namespace:`, or begin again"
+                  + " with 'weir remove', and delete %s too if it keeps that.")
+              .formatted(topics.results(), ledger, topics.decisions(), topics.results()));
     }
   }
 
@@ -285,8 +325,9 @@ final class JobBootstrap {
         throw new SetupException(
             ("Topic %s has lost its first record, which defined the job, but %s shows that one has"
                     + " run. A node that is still running writes it again within seconds. If there"
-                    + " is none, give the job a new `namespace:`, or delete all topics that begin"
-                    + " with '%s.' to begin again.")
+                    + " is none, give the job a new `namespace:`, or begin again by deleting the"
+                    + " topics that nodes made. Mind that an input or another job's topics may begin"
+                    + " with '%s.' too.")
                 .formatted(topics.job(), topics.ledger(), job.namespace()));
       }
     }

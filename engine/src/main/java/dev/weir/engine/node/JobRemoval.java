@@ -1,5 +1,7 @@
 package dev.weir.engine.node;
 
+import java.util.ArrayList;
+import dev.weir.kafka.TopicSpec;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
@@ -92,16 +94,14 @@ public final class JobRemoval {
   }
 
   private static Set<String> ownedBy(TopicNames names, JobHistory history, Set<String> existing) {
-    Set<String> own = new HashSet<>(names.ofComposers());
-    own.add(names.schemas());
+    List<TopicSpec> specs =
+        new ArrayList<>(TopicSpec.unsharded(names, history.first().byArrival()));
     for (JobManifest version : history.versions()) {
-      Job job = history.job(version);
-      own.addAll(names.ofVersion(version.jobVersion()).all());
-      FollowedTable.of(job).forEach(table -> own.add(names.table(table.id())));
-      for (int source = 0; source < job.sources().count(); source++) {
-        own.addAll(List.of(names.ofSource(source).cuts(), names.ofSource(source).inputEnds()));
-      }
+      TopicNames its = names.ofVersion(version.jobVersion());
+      specs.addAll(
+          JobTopicMaintainer.specsOf(its, history.job(version), version.shards(), version::isByArrival));
     }
+    Set<String> own = new HashSet<>(specs.stream().map(TopicSpec::name).toList());
     Pattern clockOfABroker = Pattern.compile(Pattern.quote(names.clock()) + "-\\d+");
     existing.stream().filter(clockOfABroker.asMatchPredicate()).forEach(own::add);
     own.retainAll(existing);
@@ -137,7 +137,7 @@ public final class JobRemoval {
     return spared;
   }
 
-  /** Throws a {@link SetupException} if a node runs, since it would make the topics again. */
+  /** Throws a {@link SetupException} if a reader or merger runs, since it would make the topics again. */
   public void requireNoNodes() {
     List<String> nodes =
         topics.contains(names.status()) || spared.contains(names.status())

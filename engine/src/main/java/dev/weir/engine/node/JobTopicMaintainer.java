@@ -1,5 +1,7 @@
 package dev.weir.engine.node;
 
+import java.util.LinkedHashSet;
+import java.util.function.Predicate;
 import static dev.weir.kafka.KafkaFutures.await;
 import static dev.weir.kafka.TopicPolicyProbe.refusalOf;
 import static java.util.stream.Collectors.joining;
@@ -91,22 +93,25 @@ final class JobTopicMaintainer {
   /** The same for the topics that a version of a job needs. */
   void ensure(JobManifest version, Job job) {
     TopicNames topics = new TopicNames(job.namespace(), version.jobVersion());
-    ensure(topics, TopicSpec.sharded(topics, version.shards()));
-    for (int source = 0; source < job.sources().list().size(); source++) {
-      ensure(
-          topics,
-          TopicSpec.ofSource(
-              topics.ofSource(source), version.isByArrival(job.topics().get(source))));
+    ensure(topics, specsOf(topics, job, version.shards(), version::isByArrival));
+  }
+
+  /** What a version needs besides the {@link TopicSpec#unsharded} topics, each once. */
+  static List<TopicSpec> specsOf(
+      TopicNames topics, Job job, int shards, Predicate<String> isByArrival) {
+    Set<TopicSpec> specs = new LinkedHashSet<>(TopicSpec.sharded(topics, shards));
+    for (int source = 0; source < job.sources().count(); source++) {
+      specs.addAll(
+          TopicSpec.ofSource(topics.ofSource(source), isByArrival.test(job.topics().get(source))));
     }
     if (job.encoding().registry().isPresent()) {
-      ensure(topics, List.of(TopicSpec.ofSchemas(topics)));
+      specs.add(TopicSpec.ofSchemas(topics));
     }
-    for (FollowedTable table : FollowedTable.of(job)) {
-      ensure(topics, List.of(TopicSpec.ofTable(topics, table.id())));
-    }
+    FollowedTable.of(job).forEach(table -> specs.add(TopicSpec.ofTable(topics, table.id())));
     if (job.composes()) {
-      ensure(topics, TopicSpec.ofComposers(topics, version.shards()));
+      specs.addAll(TopicSpec.ofComposers(topics, shards));
     }
+    return List.copyOf(specs);
   }
 
   private void create(TopicReplicaPlacement placement, List<TopicSpec> specs) {

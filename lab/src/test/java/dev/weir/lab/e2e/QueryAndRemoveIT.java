@@ -1,5 +1,9 @@
 package dev.weir.lab.e2e;
 
+import java.time.Instant;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -96,6 +100,82 @@ class QueryAndRemoveIT {
   }
 
   @Test
+  void aRangeFromBeforeBrokersStampedTheTopicIsOfTheRecordsOwnTimestamps() throws Exception {
+    long fromMs = System.currentTimeMillis() - 600_000;
+    long toMs = fromMs + 60_000;
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      // Of every three, one is from after the range, one in it and one from before it.
+      for (int i = 0; i < 30; i++) {
+        long stampMs = toMs - 60_000L * (i % 3) + i;
+        String event = EVENT.formatted("c", 1 + i % 3);
+        producer.send(new ProducerRecord<>(site.input(), 0, stampMs, "key" + i, event)).get();
+      }
+      set(admin, site.input(), "message.timestamp.type", "LogAppendTime");
+      set(admin, site.input(), "cleanup.policy", "compact");
+
+      String output = Site.succeed(query(site, fromMs, toMs, "SELECT SUM(cost_micros) FROM events"));
+
+      assertThat(rows(output)).containsExactly("20,20,20");
+      assertThat(output).contains("own timestamps", "is compacted");
+    }
+  }
+
+  private static void set(Admin admin, String topic, String name, String value) throws Exception {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () -> admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name),
+            entry -> value.equals(entry.value()));
+  }
+
+  @Test
+  void theStartThatARefusalAdvisesIsAccepted() throws Exception {
+    long fromMs = System.currentTimeMillis() - 600_000;
+    long toMs = fromMs + 60_000;
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      for (int i = 0; i < 30; i++) {
+        String event = EVENT.formatted("c", 1);
+        producer.send(new ProducerRecord<>(site.input(), 0, fromMs + 1000L * i, null, event)).get();
+      }
+      var trim = Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(10));
+      admin.deleteRecords(trim).all().get();
+      String sql = "SELECT COUNT(*) FROM events";
+      long advisedMs = fromMs + 14_001;
+
+      MistakesIT.assertExplained(
+          query(site, fromMs, toMs, sql), Instant.ofEpochMilli(advisedMs).toString());
+      assertThat(rows(Site.succeed(query(site, advisedMs, toMs, sql)))).containsExactly("15,15,15");
+    }
+  }
+
+  @Test
+  void aNewJobTakesOverNoTopicOfAnotherProgram() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      String theirs = site.topics().status();
+      admin.createTopics(List.of(new NewTopic(theirs, 2, (short) 1))).all().get();
+      site.createInput(1, "CreateTime");
+      producer.send(new ProducerRecord<>(theirs, 1, "order 7", "paid")).get();
+
+      MistakesIT.assertExplained(site.startNode(), "would take over " + theirs);
+
+      assertThat(admin.listTopics().names().get())
+          .filteredOn(topic -> topic.startsWith(site.topics().namespace() + "."))
+          .containsExactly(theirs);
+    }
+  }
+
+  @Test
   void aQueryEqualsTheRecountEvenOnceTheJobIsRemoved() throws Exception {
     try (Site site = new Site(folder);
         Admin admin = site.kafka().admin();
@@ -152,7 +232,7 @@ class QueryAndRemoveIT {
     TopicNames own = site.topics();
     TopicNames other = new TopicNames(own.clock() + "-2");
     List<String> made =
-        List.of(other.job(), other.decisions(), own.cuts() + "-old", own.table("of-users"));
+        List.of(other.job(), other.decisions(), own.cuts() + "-old", own.cuts(), own.schemas(), own.panes(), own.table("of-users"));
     admin
         .createTopics(made.stream().map(name -> new NewTopic(name, 1, (short) 1)).toList())
         .all()
