@@ -110,7 +110,19 @@ With the last commit taken away, one of six times of death failed `SharedBacklog
 the lender only went deaf, passed either way.
 
 **That does not cover every death.** The commit "Have a dead lender lose its last commit in the simulator" also changed the test's cluster and times, to four readers of 0.3 of the load each.
-With its earlier ones (five readers of 0.25, and deaths from 6.5, 5 and 4 s before the close) the case fails, with 40 extrapolated rows. So a lender's death can still cause skipping, and no test holds that case.
+With its earlier ones (five readers of 0.25, and deaths from 6.5, 5 and 4 s before the close) the case fails, with 40 extrapolated rows. So a lender's death can still cause skipping.
+
+A review found the earlier case fair: its survivors have 1.0 of the CPU for exact answers, the later case's have 0.9, and scanning needs 0.37. It is back in the test, with the death at 4 s as LENDING-1.
+Of deaths from 7.5, 6.5, 5, 4, 3 and 2 s before the close:
+
+| Readers | The one that dies | Windows that skipped |
+|---|---|---|
+| Four of 0.3 | Is crowded, and loses its last commit | None of 6 |
+| Five of 0.25 | The same | That of 4 s |
+| Five of 0.25 | Is crowded, and keeps its commit | That of 4 s |
+| Five of 0.25 | Is not crowded | None of 6 |
+
+So the lost commit is not the cause. In that run the dead reader's partitions have no new owner until after the close, and helpers alone read them. The bounds held.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.lab.sim.model.PackedBatchGenerator;
@@ -55,7 +56,24 @@ class SharedBacklogTest {
   @ParameterizedTest
   @ValueSource(longs = {7500, 3000})
   void aLenderThatDiesWithItsCheckpointsUncommittedLosesNothing(long beforeCloseMs) {
-    SimulatedCluster cluster = cluster(12, 4, 0.3);
+    assertLendersDeathLosesNothing(cluster(12, 4, 0.3), beforeCloseMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {6500, 5000})
+  void aLenderThatDiesAmongSmallerReadersLosesNothing(long beforeCloseMs) {
+    assertLendersDeathLosesNothing(cluster(12, 5, 0.25), beforeCloseMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: LENDING-1, a crowded reader's death can cause skipping",
+      withExceptions = AssertionError.class)
+  void aLenderThatDiesFourSecondsBeforeACloseCausesNoSkipping() {
+    assertLendersDeathLosesNothing(cluster(12, 5, 0.25), 4000);
+  }
+
+  private static void assertLendersDeathLosesNothing(SimulatedCluster cluster, long beforeCloseMs) {
     SimulatedNode lender = cluster.nodes().get(0);
     cluster.runUntil(CLOSE_MS - 9500);
     lender.cpuShare = 0.1;
