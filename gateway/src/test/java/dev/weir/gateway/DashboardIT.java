@@ -109,6 +109,21 @@ class DashboardIT extends BrowserFixture {
   }
 
   @Test
+  void windowsFromBeforeAMeasureWasAddedAreDrawnWithoutIt() {
+    Log log = new Log(1);
+    ResultStore store = log.store(Long.MAX_VALUE);
+    served.serve(store, Duration.ofMinutes(1));
+    served.add(log.window(0, 0).row("c1", "east", 5_000_000).commit());
+    log.change(store, 1, file -> file.replace("SUM(cost_micros)", "COUNT(*) AS seen, SUM(cost_micros)"));
+    served.add(log.window(1, 0).commit());
+
+    browser.get(served.gateway.url() + "/#pick=c1");
+
+    see("main", "Seen by region", "Latest window, to");
+    eventually(() -> assertThat(count(".strip span")).isEqualTo(2));
+  }
+
+  @Test
   void anIdThatNoDoubleCanHoldIsShownAsItIs() {
     Log log = new Log(1);
     ResultStore store = log.store(Long.MAX_VALUE);

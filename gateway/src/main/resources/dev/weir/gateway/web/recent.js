@@ -140,7 +140,7 @@ export class RecentWindows {
   }
 
   #size(row) {
-    return row.measures[this.sizedBy.name].estimate ?? 0;
+    return row.measures[this.sizedBy.name]?.estimate ?? 0;
   }
 
   #drawTable(latest, colorOf) {
@@ -169,8 +169,10 @@ function rangesFor(slideMs) {
 /** A group without a row is at most what the window says of unlisted groups, unless it was ruled out. */
 function boundIn(query, window, row, measure) {
   const unlisted = query.selective ? null : window?.unlisted[measure.name];
-  if (row && words.isUnknown(measure, row.measures[measure.name])) return null;
-  return row ? row.measures[measure.name] : unlisted && { estimate: 0, ...unlisted };
+  if (!row) return unlisted && { estimate: 0, ...unlisted };
+  // A row from before a change of job may lack the measure.
+  const bound = row.measures[measure.name];
+  return bound && !words.isUnknown(measure, bound) ? bound : null;
 }
 
 /** A window's rows or, if there are none, a stand-in that is as good as their absence is certain. */
