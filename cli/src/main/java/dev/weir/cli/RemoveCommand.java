@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
     description = "Delete a stopped job's own topics and groups, results included. It asks first.",
     sortOptions = false,
     footer =
-        "It refuses while a node runs. It keeps the input, the topics of tables and "
+        "It refuses while a reader or merger runs. It cannot see a node that is only a gateway, so"
++ " stop those too. It keeps the input, the topics of tables and "
             + "exports, and any that another job has or reads. If it fails half-way, run it "
             + "again.")
 final class RemoveCommand implements Callable<Integer> {
