@@ -355,6 +355,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 - [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 - [Other events hid a bill's invalid ones](bug-diluted-tolerance.md)
+- [A trial of `weir query`, `weir remove` and the dashboard](trial-of-query-and-remove.md)
 - [A node that starts under a spent quota gets little of it (QUOTA-2, open)](bug-new-node-under-quota.md)
 
 ## Superseded

@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     footer =
         "It refuses while a reader or merger runs. It cannot see a node that is only a gateway, so"
-+ " stop those too. It keeps the input, the topics of tables and "
+            + " stop those too. It keeps the input, the topics of tables and "
             + "exports, and any that another job has or reads. If it fails half-way, run it "
             + "again.")
 final class RemoveCommand implements Callable<Integer> {

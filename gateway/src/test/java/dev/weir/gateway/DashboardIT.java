@@ -114,7 +114,8 @@ class DashboardIT extends BrowserFixture {
     ResultStore store = log.store(Long.MAX_VALUE);
     served.serve(store, Duration.ofMinutes(1));
     served.add(log.window(0, 0).row("c1", "east", 5_000_000).commit());
-    log.change(store, 1, file -> file.replace("SUM(cost_micros)", "COUNT(*) AS seen, SUM(cost_micros)"));
+    log.change(
+        store, 1, file -> file.replace("SUM(cost_micros)", "COUNT(*) AS seen, SUM(cost_micros)"));
     served.add(log.window(1, 0).commit());
 
     browser.get(served.gateway.url() + "/#pick=c1");

@@ -1,8 +1,5 @@
 package dev.weir.engine.adhoc;
 
-import dev.weir.engine.InputSettingsWatcher;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import dev.weir.kafka.log.BlockingBatchFetcher;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.util.stream.Collectors.toMap;
 
@@ -12,9 +9,11 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.Sources;
 import dev.weir.engine.CurrentLogEnds;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
+import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.kafka.log.TopicEndsProbe;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +25,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** The topics that a job's only query reads, and where a time lies in them. */

@@ -1,10 +1,7 @@
 package dev.weir.engine.node;
 
-import java.util.Set;
-import static java.util.stream.Collectors.toMap;
-import dev.weir.engine.InputSettingsWatcher;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import static dev.weir.kafka.KafkaFutures.await;
+import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.ComposedQuery;
@@ -12,6 +9,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
@@ -29,10 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.InvalidRecordException;
@@ -251,8 +251,13 @@ final class JobBootstrap {
 
   private boolean isWrittenWithProducersStamps(String topic) {
     Map<TopicPartition, OffsetSpec> ends =
-        await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)).partitions().stream()
-            .collect(toMap(each -> new TopicPartition(topic, each.partition()), any -> OffsetSpec.latest()));
+        await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+            .partitions()
+            .stream()
+            .collect(
+                toMap(
+                    each -> new TopicPartition(topic, each.partition()),
+                    any -> OffsetSpec.latest()));
     return await(admin.listOffsets(ends).all()).values().stream().anyMatch(end -> end.offset() > 0)
         && InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
             .filter(config -> !InputSettingsWatcher.isStampedByBrokers(config))

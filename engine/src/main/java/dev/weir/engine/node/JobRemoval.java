@@ -1,7 +1,5 @@
 package dev.weir.engine.node;
 
-import java.util.ArrayList;
-import dev.weir.kafka.TopicSpec;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
@@ -11,7 +9,9 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.query.table.FollowedTable;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -99,7 +99,8 @@ public final class JobRemoval {
     for (JobManifest version : history.versions()) {
       TopicNames its = names.ofVersion(version.jobVersion());
       specs.addAll(
-          JobTopicMaintainer.specsOf(its, history.job(version), version.shards(), version::isByArrival));
+          JobTopicMaintainer.specsOf(
+              its, history.job(version), version.shards(), version::isByArrival));
     }
     Set<String> own = new HashSet<>(specs.stream().map(TopicSpec::name).toList());
     Pattern clockOfABroker = Pattern.compile(Pattern.quote(names.clock()) + "-\\d+");
@@ -137,7 +138,10 @@ public final class JobRemoval {
     return spared;
   }
 
-  /** Throws a {@link SetupException} if a reader or merger runs, since it would make the topics again. */
+  /**
+   * Throws a {@link SetupException} if a reader or merger runs, since it would make the topics
+   * again.
+   */
   public void requireNoNodes() {
     List<String> nodes =
         topics.contains(names.status()) || spared.contains(names.status())

@@ -1,7 +1,5 @@
 package dev.weir.engine.node;
 
-import java.util.LinkedHashSet;
-import java.util.function.Predicate;
 import static dev.weir.kafka.KafkaFutures.await;
 import static dev.weir.kafka.TopicPolicyProbe.refusalOf;
 import static java.util.stream.Collectors.joining;
@@ -15,6 +13,7 @@ import dev.weir.kafka.TopicSpec;
 import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;

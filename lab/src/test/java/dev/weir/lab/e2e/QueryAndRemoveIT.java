@@ -1,9 +1,5 @@
 package dev.weir.lab.e2e;
 
-import java.time.Instant;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -12,16 +8,20 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -116,7 +116,8 @@ class QueryAndRemoveIT {
       set(admin, site.input(), "message.timestamp.type", "LogAppendTime");
       set(admin, site.input(), "cleanup.policy", "compact");
 
-      String output = Site.succeed(query(site, fromMs, toMs, "SELECT SUM(cost_micros) FROM events"));
+      String output =
+          Site.succeed(query(site, fromMs, toMs, "SELECT SUM(cost_micros) FROM events"));
 
       assertThat(rows(output)).containsExactly("20,20,20");
       assertThat(output).contains("own timestamps", "is compacted");
@@ -232,7 +233,14 @@ class QueryAndRemoveIT {
     TopicNames own = site.topics();
     TopicNames other = new TopicNames(own.clock() + "-2");
     List<String> made =
-        List.of(other.job(), other.decisions(), own.cuts() + "-old", own.cuts(), own.schemas(), own.panes(), own.table("of-users"));
+        List.of(
+            other.job(),
+            other.decisions(),
+            own.cuts() + "-old",
+            own.cuts(),
+            own.schemas(),
+            own.panes(),
+            own.table("of-users"));
     admin
         .createTopics(made.stream().map(name -> new NewTopic(name, 1, (short) 1)).toList())
         .all()

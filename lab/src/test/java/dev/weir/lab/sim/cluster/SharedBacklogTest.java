@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.cluster;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.lab.sim.model.PackedBatchGenerator;
@@ -16,6 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulator checks that no offset is counted twice, and replays each result. */
 class SharedBacklogTest {
