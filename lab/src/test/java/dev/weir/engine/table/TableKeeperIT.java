@@ -1,5 +1,6 @@
 package dev.weir.engine.table;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -132,6 +133,32 @@ class TableKeeperIT {
     TableRows rows = after.history().rowsAt(paneMs).orElseThrow();
     assertThat(ownerOf(rows, "moving", paneMs)).isNull();
     assertThat(ownerOf(rows, "staying", paneMs)).isEqualTo("first");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPACTED-1, a value removed while no node ran leaves an older in use",
+      withExceptions = AssertionError.class)
+  void aValueThatWasRemovedWhileNoNodeRanDoesNotLeaveTheOneBeforeItInUse() {
+    TableKeeper before = start();
+    settle();
+    before.finish();
+    keepers.clear();
+    long stoppedMs = nowMs();
+    put("moving", "second");
+    byte[] third = "{\"owner\":\"third\"}".getBytes(UTF_8);
+    KafkaFutures.await(
+        producer.send(
+            new ProducerRecord<>(name, 0, stoppedMs + 40_000, "moving".getBytes(UTF_8), third)));
+    deleteBefore(name, 3);
+    aheadMs = 60_000;
+
+    TableKeeper after = start();
+    settle();
+
+    long paneMs = stoppedMs + 30_000;
+    assertThat(after.history().rowsAt(paneMs).stream().map(rows -> ownerOf(rows, "moving", paneMs)))
+        .doesNotContain("first");
   }
 
   @Test
