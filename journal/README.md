@@ -200,6 +200,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, input that was deleted before it was cut was billed as nothing](bug-deleted-while-uncut.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
 - [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
+- [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1)](bug-compacted-table-row.md)
 - [`weir doctor` asked for the example's topic](bug-doctor-asked-for-the-example.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)

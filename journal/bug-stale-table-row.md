@@ -61,10 +61,9 @@ The new scenario `table-split` splits the leader of one of the table's partition
 | `sources-and-table` | 2901 | After | P59, in 1 of 1,498 checks, and not at the split | 16 of 78 |
 | `sources-and-table` | 3001 | After | P59, in 4 of 1,837 checks. It had no split between brokers | 22 of 94 |
 
-**Seed 2901 broke P59 in another way, which is open (COMPACTED-1).** The split came at the same time as before, and every row around it was right. Later all nodes were down for 18 s, and a campaign moved twice in that time, 6 s apart.
+**Seed 2901 broke P59 in another way, COMPACTED-1.** The split came at the same time as before, and every row around it was right. Later all nodes were down for 18 s, and a campaign moved twice in that time, 6 s apart.
 The window between had the owner from before both. The scenario compacts the table's topic all the while, in segments of 3 s. Two values of the outage were missing from windows that should have had them. Both were in partition 0, and both
 were overwritten before any other value of the outage there, which is what one pass of the cleaner would leave. The broker's files were not kept, so that cause is inferred. `TableKeeperIT` shows the same by deleting the record.
 With seed 3001 too, all four missing values were written and overwritten while no node ran.
 
-This had been listed as a limit, but it is a wrong answer that says exact, so it is now a known issue. The value cannot be had, but its loss can be seen: a gap in the new offsets that no marker or aborted batch fills.
-Each key with a later record in that partition could then be a bad row from the gap until that record. That needs the batches, which Kafka's consumer hides, and it was not built.
+It has [an entry of its own](bug-compacted-table-row.md).

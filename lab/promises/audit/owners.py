@@ -1,12 +1,15 @@
 """The lookup table of campaigns' owners. The truth takes from Weir which row a window saw, and holds that to the writer's times."""
 import collections
+import itertools
 from typing import TYPE_CHECKING, NamedTuple, Optional
 
-from .truth import SLOT_MS
+from .truth import SLOT_MS, UNKNOWN_OWNER
 from .verdicts import Verdicts
 
 if TYPE_CHECKING:
     from .record import Record
+
+FIRST_COPY_MS = 15_000      # What a node that has started again gets to read the table.
 
 
 class Row(NamedTuple):
@@ -39,9 +42,35 @@ def due(rows: list[Row], before: float) -> int:
     return max((i for i, row in enumerate(rows) if row.acknowledged < before), default=0)
 
 
+def outages(record: 'Record') -> list[tuple[int, int]]:
+    """When no node may have been copying the table."""
+    nodes = [name for name, starts in record.story['starts'].items() if name.startswith('node') and starts]
+    overlaps = ((max(fault['from'] for fault in faults), min(fault['to'] for fault in faults))
+                for faults in itertools.product(*([fault for fault in record.faults if node in fault['machines']] for node in nodes)))
+    return [(start - SLOT_MS, end + FIRST_COPY_MS) for start, end in overlaps if start < end]
+
+
+def doubted(record: 'Record') -> set[tuple[int, str]]:
+    """The windows' starts and campaigns to which Weir gave no owner, and had cause to. Their events must count as invalid.
+
+    The cause is a value that was sent before the window and overwritten, all in one outage, and a later row of the campaign in it.
+    """
+    found = set()
+    for first, last in outages(record):
+        lost = [row.sent for rows in record.owner_rows.values() for row, following in zip(rows, rows[1:])
+                if first <= row.acknowledged and following.sent <= last]
+        found |= {(start, campaign) for start in record.truth.slots for campaign, rows in record.owner_rows.items()
+                  if lost and min(lost) <= start and any(start <= row.acknowledged and row.sent <= last for row in rows)}
+    flagged = {window.start for window in (*record.results.values(), *record.recounts.values())
+               if 'owner' in window.query.by and 'invalid_input' in window.reasons}
+    return {(start, campaign) for start, campaign in found - record.claimed_owners.keys() if start in flagged}
+
+
 def owner_in(record: 'Record', start: int, campaign: Optional[str]) -> Optional[str]:
     if campaign not in record.owner_rows:
         return None
+    if (start, campaign) in record.doubted_owners:
+        return UNKNOWN_OWNER
     rows = record.owner_rows[campaign]
     return min(record.claimed_owners.get((start, campaign), {rows[due(rows, start - SLOT_MS)].owner}))
 

@@ -58,6 +58,7 @@ def evidence(record):
         'aborts': sum(producer['aborts'] for producer in story['producers']),
         'long transactions': sum(producer['longest_open_ms'] > 5000 for producer in story['producers']),
         'events gone': story['census']['gone'],
+        'rows in doubt': len(record.doubted_owners),
         'moves': len({owner for each in record.claimed_owners.values() for owner in each}) - len({g for _, g in record.claimed_owners}),
         'changes': len(record.versions) - 1,
         'stalled commits': sum('commit' in f['kind'] or 'marker' in f['kind'] for f in record.faults),

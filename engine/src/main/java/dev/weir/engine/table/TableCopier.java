@@ -1,6 +1,7 @@
 package dev.weir.engine.table;
 
 import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.TopicEnds;
 import dev.weir.kafka.log.TopicEndsProbe;
@@ -23,21 +24,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns what a table's topic holds beyond some offsets into changes. It never waits for a broker.
- * Each batch of changes must be applied before the next is asked for. One thread owns an instance.
+ * Turns what a table's topic holds beyond some offsets into changes. It waits for a broker only to
+ * explain a gap in the offsets. Each batch of changes must be applied before the next is asked for.
+ * One thread owns an instance.
  *
  * <p>A <i>sweep</i> reads the whole topic, and deletes the rows whose keys it has not met. It is
  * needed when tombstones may have been missed: after a long absence, since compaction removes them,
  * and when the topic has been made again.
+ *
+ * <p>Where records were {@linkplain LostRecords lost} before they were copied, the rows that they
+ * may have changed are unknown for a time, and no pane is settled until all of those are found.
  */
 final class TableCopier implements AutoCloseable {
 
@@ -83,6 +93,13 @@ final class TableCopier implements AutoCloseable {
   private long[] offsets;
   private long[] positions = {};
 
+  // The timestamp of the last record read in each partition, and the gaps since it was last fresh.
+  private final Map<Integer, Long> lastStampsMs = new HashMap<>();
+  private LostRecords lost;
+
+  /** The record that displaced a lost one may be beyond this look's ends. */
+  private Look beforeLoss;
+
   // The search for a row that shows the parser how the topic is keyed.
   private int toLearnFrom;
   private boolean hasExample;
@@ -98,6 +115,8 @@ final class TableCopier implements AutoCloseable {
   private final List<RowChange> changes = new ArrayList<>();
   private final Map<ByteBuffer, Integer> placeByKey = new HashMap<>();
   private int bytes;
+  private long earliestMs;
+  private long latestMs;
 
   /** Takes over a probe of the table's topic, and closes it. */
   TableCopier(
@@ -118,12 +137,12 @@ final class TableCopier implements AutoCloseable {
     }
   }
 
-  /** Where the changes so far reach. */
+  /** Where the changes so far reach. It stays before a loss until all its effects are stated. */
   SourceReach reach() {
     boolean isStillEmpty = met != null && awaitsRefill && firstRecordMs == 0;
     return new SourceReach(
         topicId,
-        LongStream.of(offsets).boxed().toList(),
+        lost == null ? LongStream.of(offsets).boxed().toList() : lost.offsetsBefore(),
         freshMs,
         met != null,
         isAbsent || isStillEmpty);
@@ -152,19 +171,26 @@ final class TableCopier implements AutoCloseable {
     changes.clear();
     placeByKey.clear();
     bytes = 0;
+    this.earliestMs = earliestMs;
+    this.latestMs = latestMs;
     while (toLearnFrom < rows.versions() && !hasExample) {
       hasExample = parser.learnFrom(rows.restate(toLearnFrom++));
+    }
+    if (lost != null && met == null && nowMs - freshMs > SWEEP_AFTER_MS) {
+      offsets = lost.offsetsBefore().stream().mapToLong(Long::longValue).toArray();
+      beginSweep(false);
     }
     try {
       lookAtEnds(nowMs);
       if (records != null) {
         int left = mostBytes / 16;
-        while (left > 0 && bytes < mostBytes && takeNext(rows, earliestMs, latestMs, nowMs)) {
+        while (left > 0 && bytes < mostBytes && takeNext(rows, nowMs)) {
           left--;
         }
-        IntStream.range(0, positions.length).forEach(p -> readTo(p, records.position(p)));
+        IntStream.range(0, positions.length).forEach(p -> skipTo(p, records.position(p)));
       }
-      if (hasReachedEnds() && sweep(rows, earliestMs, mostBytes, nowMs)) {
+      if (hasReachedEnds() && sweep(rows, mostBytes, nowMs)) {
+        concludeLoss(nowMs);
         freshMs = Math.max(freshMs, goal.askedMs);
         goal = null;
         failure = null;
@@ -213,7 +239,7 @@ final class TableCopier implements AutoCloseable {
     if (held == null || ends.releases(held.ends.join())) {
       held = ends.releases(ends) ? null : look;
     }
-    goal = goal == null ? look : goal;
+    goal = goal == null && !look.equals(beforeLoss) ? look : goal;
     heardEnds = ends.offsets();
     // A consumer would stay with a deposed leader, which answers with nothing new.
     if (records == null || !leaders.equals(ends.leaders())) {
@@ -226,6 +252,8 @@ final class TableCopier implements AutoCloseable {
     closeConsumer();
     goal = null;
     held = null;
+    lost = null;
+    lastStampsMs.clear();
     positions = new long[0];
     met = new GroupDictionary();
     swept = 0;
@@ -245,7 +273,7 @@ final class TableCopier implements AutoCloseable {
   }
 
   /** Takes the oldest record that is left, if it can. */
-  private boolean takeNext(TableRows rows, long earliestMs, long latestMs, long nowMs) {
+  private boolean takeNext(TableRows rows, long nowMs) {
     var record = records.peek(heardEnds).orElse(null);
     if (record == null) {
       return false;
@@ -257,9 +285,38 @@ final class TableCopier implements AutoCloseable {
                   .formatted(record.offset(), partition(record.partition())));
       return false;
     }
-    take(record, rows, Math.max(earliestMs, Math.min(record.timestamp(), latestMs)), nowMs);
+    skipTo(record.partition(), record.offset());
+    take(record, rows, nowMs);
     records.remove(record);
     return true;
+  }
+
+  /** From when a change with some timestamp holds. */
+  private long heldFrom(long stampMs) {
+    return Math.max(earliestMs, Math.min(stampMs, latestMs));
+  }
+
+  /** Moves over offsets that gave no record. What went before the first copy is no loss. */
+  private void skipTo(int partition, long offset) {
+    long from = offsets[partition];
+    if (freshMs > 0
+        && records.gaps().mayHaveHadRecord(partition, from, offset, heardEnds.get(partition))) {
+      if (lost == null) {
+        lost = new LostRecords(reach().offsets());
+        LOG.warn(
+            "Records of table {} were removed before any node read them, first among offsets {} to"
+                + " {} of {}. Events whose rows they may have been are invalid. Keep that topic's"
+                + " min.compaction.lag.ms above your longest outage",
+            table.name(),
+            from,
+            offset - 1,
+            partition(partition));
+      }
+      lost.addGap(partition, lastStampsMs.getOrDefault(partition, 0L));
+      beforeLoss = look;
+      goal = null;
+    }
+    readTo(partition, offset);
   }
 
   private void readTo(int partition, long offset) {
@@ -267,10 +324,14 @@ final class TableCopier implements AutoCloseable {
     offsets[partition] = Math.max(offsets[partition], offset);
   }
 
-  private void take(
-      ConsumerRecord<byte[], byte[]> record, TableRows rows, long fromMs, long nowMs) {
+  private void take(ConsumerRecord<byte[], byte[]> record, TableRows rows, long nowMs) {
+    long fromMs = heldFrom(record.timestamp());
     boolean isNew = record.offset() >= offsets[record.partition()];
     byte[] key = record.key();
+    if (isNew && key != null && lost != null) {
+      addLost(key, rows, lost.addRecord(record.partition(), key, record.timestamp()), fromMs);
+    }
+    lastStampsMs.put(record.partition(), record.timestamp());
     if (isNew || key == null) {
       RowChange change = parser.parse(key, record.value(), fromMs, each -> rowOf(each, rows));
       key = change.recordKey();
@@ -285,6 +346,45 @@ final class TableCopier implements AutoCloseable {
       lastRecordMs = nowMs;
     }
     readTo(record.partition(), record.offset() + 1);
+  }
+
+  /** Makes a key's row unknown until its next change, if any time comes before that. */
+  private void addLost(byte[] key, TableRows rows, long sinceMs, long untilMs) {
+    if (heldFrom(sinceMs) < untilMs) {
+      add(parser.lost(key, rowOf(key, rows), heldFrom(sinceMs)));
+      if (!parser.keysNameRows()) {
+        lost.allowAnyJoinKeyUntil(untilMs);
+      }
+    }
+  }
+
+  /** Allows for rows that have left no trace, as one does whose tombstone is gone too. */
+  private void concludeLoss(long nowMs) {
+    if (lost == null) {
+      return;
+    }
+    if (nowMs - freshMs > SWEEP_AFTER_MS && nowMs - freshMs > tombstoneLifeMs()) {
+      lost.allowAnyJoinKeyUntil(lost.lastMs());
+    }
+    RowChange any = parser.lostOfAnyJoinKey(heldFrom(lost.firstMs()));
+    long untilMs = heldFrom(lost.anyJoinKeyUntilMs());
+    if (any.fromMs() < untilMs) {
+      add(any);
+      add(new RowChange(any.recordKey(), null, untilMs));
+    }
+    lost = null;
+  }
+
+  /** How long the topic is sure to keep a tombstone. */
+  private long tombstoneLifeMs() {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, table.topic());
+    var options = new DescribeConfigsOptions().timeoutMs((int) LOOK_PATIENCE.toMillis());
+    try (Admin admin = kafka.admin()) {
+      var configs = KafkaFutures.await(admin.describeConfigs(List.of(topic), options).all());
+      return Long.parseLong(configs.get(topic).get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
+    } catch (AuthorizationException refused) {
+      return 0;
+    }
   }
 
   private byte[] rowOf(byte[] recordKey, TableRows rows) {
@@ -326,7 +426,7 @@ final class TableCopier implements AutoCloseable {
   }
 
   /** False if it has more rows to delete at once. */
-  private boolean sweep(TableRows rows, long fromMs, int mostBytes, long nowMs) {
+  private boolean sweep(TableRows rows, int mostBytes, long nowMs) {
     boolean isRefilled =
         firstRecordMs > 0
             && (nowMs - lastRecordMs > REFILL_PAUSE_MS
@@ -334,9 +434,14 @@ final class TableCopier implements AutoCloseable {
     if (met == null || (awaitsRefill && !isRefilled)) {
       return true;
     }
+    long fromMs = lost == null ? earliestMs : heldFrom(lost.lastMs());
     for (; swept < rows.versions() && bytes < mostBytes; swept++) {
       RowChange row = rows.restate(swept);
       if (row != null && met.find(row.recordKey()) == GroupDictionary.ABSENT) {
+        if (lost != null) {
+          addLost(row.recordKey(), rows, lost.firstMs(), fromMs);
+          lost.allowAnyJoinKeyUntil(fromMs);
+        }
         add(new RowChange(row.recordKey(), null, fromMs));
       }
     }

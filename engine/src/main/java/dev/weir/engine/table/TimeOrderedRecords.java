@@ -26,6 +26,7 @@ final class TimeOrderedRecords implements AutoCloseable {
 
   private final TopicReader reader;
   private final RecordSink sink;
+  private final OffsetGaps gaps;
 
   // By partition.
   private final List<TopicPartition> partitions;
@@ -58,6 +59,7 @@ final class TimeOrderedRecords implements AutoCloseable {
                     10,
                     "client.rack",
                     ""));
+    gaps = new OffsetGaps(kafka.at(addresses), topic);
     reader = new TopicReader(kafka, consumer, Duration.ofSeconds(5));
     reader.begin(partitions, each -> from[each.partition()]);
     sink =
@@ -95,6 +97,10 @@ final class TimeOrderedRecords implements AutoCloseable {
     return positions[partition];
   }
 
+  OffsetGaps gaps() {
+    return gaps;
+  }
+
   /** Fetches for the partitions that have no record in hand, and says whether any came. */
   private boolean poll() {
     List<TopicPartition> wanting =
@@ -113,5 +119,6 @@ final class TimeOrderedRecords implements AutoCloseable {
   @Override
   public void close() {
     reader.close();
+    gaps.close();
   }
 }

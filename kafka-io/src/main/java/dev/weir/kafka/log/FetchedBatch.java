@@ -137,6 +137,11 @@ public final class FetchedBatch implements EventBatch {
     return header.isControlBatch();
   }
 
+  /** Whether a reader of committed records would never have been given any of its offsets. */
+  public boolean isMarkerOrAborted() {
+    return !visible;
+  }
+
   public boolean isAbortMarker() {
     return isMarker()
         && header.countOrNull() > 0 // Compaction can leave a marker empty.

@@ -1,6 +1,5 @@
 package dev.weir.engine.table;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.TopicEnds;
 import dev.weir.kafka.log.TopicEndsProbe;
 import dev.weir.lab.e2e.SharedKafka;
@@ -17,6 +18,7 @@ import dev.weir.query.JobFile;
 import dev.weir.query.table.FollowedCellFormula;
 import dev.weir.query.table.FollowedRowProbe;
 import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.time.Duration;
@@ -27,15 +29,19 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +64,7 @@ class TableKeeperIT {
       """;
 
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final String UNKNOWN = "unknown";
 
   private final KafkaSettings kafka = SharedKafka.get().settings();
   private final String name = "t" + UUID.randomUUID();
@@ -67,6 +74,7 @@ class TableKeeperIT {
   private final Producer<byte[], byte[]> producer = kafka.patient().producer(Map.of());
   private final List<TableKeeper> keepers = new ArrayList<>();
   private long aheadMs;
+  private long stoppedMs;
   private long spareBytes = 1;
 
   @BeforeEach
@@ -136,29 +144,143 @@ class TableKeeperIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPACTED-1, a value removed while no node ran leaves an older in use",
-      withExceptions = AssertionError.class)
   void aValueThatWasRemovedWhileNoNodeRanDoesNotLeaveTheOneBeforeItInUse() {
-    TableKeeper before = start();
-    settle();
-    before.finish();
-    keepers.clear();
-    long stoppedMs = nowMs();
+    runAndStop();
     put("moving", "second");
-    byte[] third = "{\"owner\":\"third\"}".getBytes(UTF_8);
-    KafkaFutures.await(
-        producer.send(
-            new ProducerRecord<>(name, 0, stoppedMs + 40_000, "moving".getBytes(UTF_8), third)));
+    putAt(40, "moving", "third");
+    deleteBefore(name, 3);
+
+    TableRows rows = rowsAfterOutage();
+
+    assertThat(ownersAt(rows, "moving", 0, 30, 40)).containsExactly("first", UNKNOWN, "third");
+  }
+
+  @Test
+  void compactionLeavesInDoubtOnlyTheKeysWrittenAfterItsGapAndOnlyUntilThen() {
+    runAndStop();
+    putAt(15, "early", "first");
+    putAt(20, "moving", "second");
+    putAt(25, "new", "first");
+    putAt(30, "moving", "third");
+    configure("segment.ms", "1000");
+    configure("min.cleanable.dirty.ratio", "0");
+    configure("cleanup.policy", "compact");
+    AtomicInteger seconds = new AtomicInteger(100);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              // Its segment rolls, so the cleaner can begin.
+              putAt(seconds.addAndGet(2), "filler" + seconds, "first");
+              return !offsetsInTopic().contains(3L);
+            });
+
+    TableRows live = rowsAfterOutage();
+
+    for (TableRows rows :
+        List.of(live, new PastRows(kafka, table, () -> 0).require(nowMs() - 20_000))) {
+      assertThat(ownersAt(rows, "moving", 14, 15, 29, 30))
+          .containsExactly("first", UNKNOWN, UNKNOWN, "third");
+      assertThat(ownersAt(rows, "new", 14, 22, 25)).containsExactly(null, UNKNOWN, "first");
+      assertThat(ownersAt(rows, "early", 14, 22)).containsExactly(null, "first");
+      assertThat(ownersAt(rows, "staying", 14, 22, 30)).containsOnly("first");
+      assertThat(ownersAt(rows, "never", 14, 22, 30)).containsOnlyNulls();
+    }
+    assertThat(live.badRows()).isZero();
+  }
+
+  @Test
+  void markersAndAbortedRecordsOfAnOutageLeaveNothingInDoubt() {
+    runAndStop();
+    try (var other = kafka.patient().producer(Map.of("transactional.id", name))) {
+      other.initTransactions();
+      other.beginTransaction();
+      KafkaFutures.await(other.send(recordAt(15, "moving", "second")));
+      other.commitTransaction();
+      other.beginTransaction();
+      KafkaFutures.await(other.send(recordAt(20, "moving", "aborted")));
+      other.abortTransaction();
+      other.beginTransaction();
+      KafkaFutures.await(other.send(recordAt(30, "moving", "third")));
+      other.commitTransaction();
+    }
+    runUntil(() -> offsetsInTopic().size() == 4);
+
+    assertThat(ownersAt(rowsAfterOutage(), "moving", 14, 15, 25, 30))
+        .containsExactly("first", "second", "second", "third");
+  }
+
+  @Test
+  void recordsThatWentBeforeTheFirstStartLeaveNothingInDoubt() {
+    put("moving", "second");
+    deleteBefore(name, 1);
+    runAndStop();
+    putAt(30, "moving", "third");
+
+    assertThat(ownersAt(rowsAfterOutage(), "moving", -60, 0, 29, 30))
+        .containsExactly("second", "second", "second", "third");
+  }
+
+  @Test
+  void anyKeyMayHaveHadARowInAGapThatIsOlderThanTombstonesAreKept() {
+    configure("delete.retention.ms", "1000");
+    runAndStop();
+    putAt(15, "brief", "first");
+    putAt(20, "brief", null);
+    putAt(30, "moving", "first");
+    putAt(30, "staying", "first");
+    deleteBefore(name, 4);
+
+    assertThat(ownersAt(rowsAfterOutage(), "brief", 0, 17, 30))
+        .containsExactly(null, UNKNOWN, null);
+  }
+
+  @Test
+  void aRowWhoseTombstoneIsGoneIsUnknownUntilTheEndOfTheGap() {
+    runAndStop();
+    putAt(20, "moving", null);
+    putAt(30, "staying", "first");
+    deleteBefore(name, 3);
+
+    assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 17, 30))
+        .containsExactly("first", UNKNOWN, null);
+  }
+
+  @Test
+  void aKeeperThatWasOnlyPausedAlsoFindsThatATombstoneIsGone() {
+    TableKeeper keeper = start();
+    settle();
+    stoppedMs = keeper.history().settledMs();
+    // More than its consumer can have asked for already.
+    for (int i = 0; i < 3; i++) {
+      putAt(1, "staying", "x".repeat(600_000));
+    }
+    putAt(20, "moving", null);
+    putAt(30, "staying", "first");
+    deleteBefore(name, 6);
+    aheadMs = 60_000;
+    settle();
+
+    assertThat(ownersAt(keeper.history().rows(), "moving", 0, 17, 30))
+        .containsExactly("first", UNKNOWN, null);
+  }
+
+  @Test
+  void aCopierThatTakesOverBeyondAGapStillAllowsForIt() {
+    TableHistory history = runAndStop();
+    putAt(15, "moving", "second");
+    putAt(20, "staying", "second");
+    putAt(30, "moving", "third");
     deleteBefore(name, 3);
     aheadMs = 60_000;
+    TableRows rows = history.rows();
 
-    TableKeeper after = start();
-    settle();
+    SourceReach halfway = copyUntil(rows, history.source(), "staying", "second");
+    copyUntil(rows, halfway, "moving", "third");
 
-    long paneMs = stoppedMs + 30_000;
-    assertThat(after.history().rowsAt(paneMs).stream().map(rows -> ownerOf(rows, "moving", paneMs)))
-        .doesNotContain("first");
+    assertThat(ownersAt(rows, "moving", 0, 25, 30)).containsExactly("first", UNKNOWN, "third");
+    assertThat(ownersAt(rows, "staying", 0, 17, 20)).containsExactly("first", UNKNOWN, "second");
   }
 
   @Test
@@ -297,6 +419,49 @@ class TableKeeperIT {
     assertThat(List.of("from0", "from1")).map(id -> ownerOf(rows, id, 0)).containsOnly("turn1");
   }
 
+  /** Begins an outage, at the last time that was settled. */
+  private TableHistory runAndStop() {
+    TableKeeper keeper = start();
+    settle();
+    keeper.finish();
+    keepers.clear();
+    stoppedMs = keeper.history().settledMs();
+    return keeper.history();
+  }
+
+  private TableRows rowsAfterOutage() {
+    aheadMs = 60_000;
+    TableKeeper keeper = start();
+    long paneMs = settle();
+    return keeper.history().rowsAt(paneMs).orElseThrow();
+  }
+
+  /** Copies one record at a time, and stops at a row. */
+  private SourceReach copyUntil(TableRows rows, SourceReach from, String id, String owner) {
+    try (var copier =
+        new TableCopier(kafka, new TopicEndsProbe(kafka, name), table, from, nowMs())) {
+      runUntil(
+          () -> {
+            rows.apply(copier.next(rows, stoppedMs + 1, nowMs(), 16, nowMs()));
+            return ownersAt(rows, id, 50).contains(owner);
+          });
+      return copier.reach();
+    }
+  }
+
+  /** At some seconds into the outage. */
+  private List<Object> ownersAt(TableRows rows, String id, int... seconds) {
+    List<Object> owners = new ArrayList<>();
+    for (int second : seconds) {
+      try {
+        owners.add(ownerOf(rows, id, stoppedMs + 1000L * second));
+      } catch (IllegalArgumentException makesEventInvalid) {
+        owners.add(UNKNOWN);
+      }
+    }
+    return owners;
+  }
+
   private TableKeeper start() {
     return start(topic -> new TopicEndsProbe(kafka, topic));
   }
@@ -344,13 +509,48 @@ class TableKeeperIT {
   private Object ownerOf(TableRows rows, String id, long paneMs) {
     Object[] fields = {id, null};
     fields[1] =
-        new FollowedRowProbe(table, List.of(0), List.of(0), rows, paneMs, false).evaluate(fields);
+        new FollowedRowProbe(
+                table, List.of(0), List.of(0), rows, paneMs, rows.hasRowOfUnknownKey(paneMs))
+            .evaluate(fields);
     return new FollowedCellFormula(table, 1, 1, false, rows).evaluate(fields);
   }
 
   private void put(String id, String owner) {
-    byte[] value = owner == null ? null : ("{\"owner\":\"" + owner + "\"}").getBytes(UTF_8);
-    KafkaFutures.await(producer.send(new ProducerRecord<>(name, id.getBytes(UTF_8), value)));
+    KafkaFutures.await(
+        producer.send(new ProducerRecord<>(name, id.getBytes(UTF_8), valueOf(owner))));
+  }
+
+  private void putAt(int second, String id, String owner) {
+    KafkaFutures.await(producer.send(recordAt(second, id, owner)));
+  }
+
+  private ProducerRecord<byte[], byte[]> recordAt(int second, String id, String owner) {
+    return new ProducerRecord<>(
+        name, 0, stoppedMs + 1000L * second, id.getBytes(UTF_8), valueOf(owner));
+  }
+
+  private static byte[] valueOf(String owner) {
+    return owner == null ? null : ("{\"owner\":\"" + owner + "\"}").getBytes(UTF_8);
+  }
+
+  private List<Long> offsetsInTopic() {
+    List<Long> offsets = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      reader.readAll(name, RecordSink.of(record -> offsets.add(record.offset())));
+    }
+    return offsets;
+  }
+
+  private void configure(String setting, String value) {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    var change = new AlterConfigOp(new ConfigEntry(setting, value), AlterConfigOp.OpType.SET);
+    KafkaFutures.await(admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all());
+    runUntil(
+        () -> {
+          var configs = KafkaFutures.await(admin.describeConfigs(List.of(topic)).all());
+          return configs.get(topic).get(setting).source()
+              == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
+        });
   }
 
   private void deleteBefore(String topic, long offset) {

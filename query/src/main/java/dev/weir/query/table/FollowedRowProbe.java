@@ -7,7 +7,8 @@ import java.util.Map;
 
 /**
  * The version of a followed table's row that an event matches, or null. It fails instead of giving
- * null while the table has a row whose join key is unknown, since that may be the event's.
+ * null while the table has a row whose join key is unknown, since that may be the event's. It also
+ * fails on a row that was lost, which may have been a deletion.
  *
  * @param inputs the event's fields that equal the table's key columns
  * @param scales those fields' scales
@@ -50,6 +51,10 @@ public record FollowedRowProbe(
     if (version == TableRows.NONE && mayLackRow) {
       throw new IllegalArgumentException(
           "it has none, unless a row of topic " + table.topic() + " that cannot be read is its");
+    }
+    if (version != TableRows.NONE && rows.isLost(version)) {
+      throw new IllegalArgumentException(
+          "its row of that time may have been compacted out of topic " + table.topic());
     }
     return version == TableRows.NONE ? null : (Object) (long) version;
   }

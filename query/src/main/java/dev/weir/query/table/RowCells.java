@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * A row as bytes. It is spelt as a {@linkplain GroupNames group's name} is, but a cell may also be
- * bad, which is one more byte that UTF-8 never uses.
+ * bad, which is one more byte that UTF-8 never uses. Another such byte comes before a <i>lost</i>
+ * row, of which not even the existence is known.
  */
 final class RowCells {
 
@@ -17,6 +18,7 @@ final class RowCells {
   static final Object BAD = new Object();
 
   private static final byte BAD_MARK = (byte) 0xFD;
+  private static final byte LOST_MARK = (byte) 0xFC;
 
   private RowCells() {}
 
@@ -36,6 +38,17 @@ final class RowCells {
     return row.toByteArray();
   }
 
+  static byte[] asLost(byte[] row) {
+    byte[] lost = new byte[row.length + 1];
+    lost[0] = LOST_MARK;
+    System.arraycopy(row, 0, lost, 1, row.length);
+    return lost;
+  }
+
+  static boolean isLost(byte[] rows, int start) {
+    return rows[start] == LOST_MARK;
+  }
+
   /** Some bytes as a row of one cell. */
   static byte[] withEnd(byte[] bytes) {
     byte[] row = Arrays.copyOf(bytes, bytes.length + 1);
@@ -45,7 +58,7 @@ final class RowCells {
 
   /** Where the cell begins that comes so many after the one at a place. */
   static int skip(byte[] rows, int start, int cells) {
-    int at = start;
+    int at = isLost(rows, start) ? start + 1 : start;
     for (int left = cells; left > 0; at++) {
       left -= Byte.compareUnsigned(rows[at], BAD_MARK) >= 0 ? 1 : 0;
     }

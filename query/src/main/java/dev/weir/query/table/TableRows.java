@@ -48,6 +48,7 @@ public final class TableRows {
   private int versions;
   private volatile int rows;
   private volatile int badRows;
+  private volatile boolean hasHadLostRow;
 
   public TableRows(FollowedTable table) {
     this.table = table;
@@ -69,6 +70,11 @@ public final class TableRows {
   /** Whether a pane has a row whose join key is unknown, and so may be that of any event. */
   public boolean hasRowOfUnknownKey(long paneMs) {
     return find(UNKNOWN_KEY, paneMs) != NONE;
+  }
+
+  /** Whether a version stands for records that were removed before they were copied. */
+  boolean isLost(int version) {
+    return hasHadLostRow && read(() -> RowCells.isLost(cells, starts[version]));
   }
 
   /** As {@link RowCells#cell}. */
@@ -172,6 +178,9 @@ public final class TableRows {
   }
 
   private void write(int version, byte[] row) {
+    if (RowCells.isLost(row, 0)) {
+      hasHadLostRow = true;
+    }
     if (row.length > rooms[version]) {
       starts[version] = cellBytes;
       rooms[version] = row.length;

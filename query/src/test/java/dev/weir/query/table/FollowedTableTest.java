@@ -55,6 +55,26 @@ class FollowedTableTest {
   }
 
   @Test
+  void aLostRowMakesItsEventsInvalidEvenInAQueryThatReadsNoneOfItsColumns() {
+    Job filtering =
+        JobFile.parse(
+            JOB.replace("SELECT owner", "SELECT campaign").replace("), owner", "), campaign"));
+    put("7", "{'owner':'ann'}", 0);
+    rows.apply(
+        List.of(
+            parser.lost(bytes("7"), rows.rowOf(bytes("7")), 10),
+            parser.lost(bytes("8"), null, 10)));
+    put("7", "{'owner':'ann'}", 20);
+
+    assertThat(List.of(0, 10, 20))
+        .map(paneMs -> ownerOf(filtering, 0, rows, "7", paneMs))
+        .containsExactly("7", "invalid", "7");
+    assertThat(List.of("7", "8", "9"))
+        .map(campaign -> ownerOf(campaign, 10))
+        .containsExactly("invalid", "invalid", "no row");
+  }
+
+  @Test
   void aJobThatOlderNodesShareCannotHaveOne() {
     assertThatThrownBy(() -> JobFile.parse(JOB, JobFileRules.STORED_FORMAT_3))
         .isInstanceOf(SetupException.class)
