@@ -88,6 +88,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [What may be trusted of Kafka?](trusting-kafka.md)
 - [Time that nobody watched is in doubt](unwatched-time.md)
 - [Changing a running job, and upgrading it](changing-a-job.md)
+- [Upgrading a running `a85f4f5d`](upgrade-trial.md)
 
 ## Recounts
 
