@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
@@ -158,12 +159,14 @@ public final class JsonDecoder implements Decoder {
   }
 
   @Override
-  public boolean decodeAhead(byte[] buffer, int start, int length, Event into) {
-    boolean isValid = events.decodeByShape(buffer, start, length, into);
+  public void decodeAhead(
+      byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
+    events.decodeByShapes(buffer, starts, lengths, count, into, firstRow);
     for (int i = 0; hasOptionalStrata && i < strata.length; i++) {
-      isValid &= into.has(strata[i]); // A peek gives up at a null.
+      for (int row = firstRow; row < firstRow + count; row++) { // A peek gives up at a null.
+        into.setValid(row, into.isValid(row) && into.has(strata[i], row));
+      }
     }
-    return isValid;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
 final class SourceMembersDecoder implements Decoder {
   private final Decoder values;
   private final Event own;
+  private final EventColumns ownRows;
+  private final Event given;
   private final Event constants;
 
   /** By member, the source's field; negative for a constant. */
@@ -56,6 +59,8 @@ final class SourceMembersDecoder implements Decoder {
             && source.key().containsAll(SourceJobs.fieldsBehind(job, number, job.stratumInputs()));
     values = keySuffices ? keys : Decoders.ofMembers(SourceJobs.unkeyed(job, number));
     own = new Event(source.fields().size());
+    ownRows = new EventColumns(source.fields());
+    given = new Event(fieldOf.length);
     fromKey = new Event(source.fields().size());
     constants = new Event(fieldOf.length);
     for (int member : all) {
@@ -157,13 +162,20 @@ final class SourceMembersDecoder implements Decoder {
   }
 
   @Override
-  public boolean decodeAhead(byte[] buffer, int start, int length, Event into) {
-    if (!values.decodeAhead(buffer, start, length, own)) {
-      return false;
+  public void decodeAhead(
+      byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
+    ownRows.begin(buffer);
+    values.decodeAhead(buffer, starts, lengths, count, ownRows, 0);
+    for (int i = 0; i < count; i++) {
+      into.setValid(firstRow + i, ownRows.isValid(i));
+      if (ownRows.isValid(i)) {
+        ownRows.copyTo(i, own);
+        give(all, own, given);
+        for (int member : all) {
+          into.set(member, firstRow + i, given);
+        }
+      }
     }
-    into.forgetBadFields();
-    give(all, own, into);
-    return true;
   }
 
   private void heedKey() {

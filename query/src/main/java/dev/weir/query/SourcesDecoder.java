@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Sources;
@@ -89,7 +90,8 @@ final class SourcesDecoder implements Decoder {
   }
 
   @Override
-  public boolean decodeAhead(byte[] buffer, int start, int length, Event into) {
-    return current.decodeAhead(buffer, start, length, into);
+  public void decodeAhead(
+      byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
+    current.decodeAhead(buffer, starts, lengths, count, into, firstRow);
   }
 }

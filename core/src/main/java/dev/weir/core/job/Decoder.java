@@ -128,12 +128,15 @@ public interface Decoder {
   }
 
   /**
-   * Decodes an event that is not yet in hand, if that costs no more than a {@link #peek} would.
-   *
-   * @return true only if it is valid, and a peek would find the same stratum and sizes
+   * Decodes some events that are not yet in hand, as far as that costs no more than a {@link #peek}
+   * would, into rows that follow each other. A row is valid only if its event is, and a peek would
+   * find the same stratum and sizes. The columns must have begun with the same buffer.
    */
-  default boolean decodeAhead(byte[] buffer, int start, int length, Event into) {
-    return false;
+  default void decodeAhead(
+      byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
+    for (int i = 0; i < count; i++) {
+      into.setValid(firstRow + i, false);
+    }
   }
 
   /**

@@ -63,7 +63,7 @@ public final class Stratum implements Comparable<Stratum> {
     return at;
   }
 
-  private static int append(
+  static int append(
       byte[] text, int start, int length, byte[] into, int at, int mostBytes) {
     if (length >= mostBytes - at) {
       return -1;
@@ -82,7 +82,7 @@ public final class Stratum implements Comparable<Stratum> {
   }
 
   /** In decimal, and without a string, since this runs for every event that has no key. */
-  private static int append(long number, byte[] into, int at, int mostBytes) {
+  static int append(long number, byte[] into, int at, int mostBytes) {
     int end = number < 0 ? at + 2 : at + 1;
     for (long rest = number / 10; rest != 0; rest /= 10) {
       end++;

@@ -1,5 +1,7 @@
 package dev.weir.core.sample;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import static dev.weir.core.sample.EventBlock.MOST_EVENTS;
 
 import dev.weir.core.job.CompiledJob;
@@ -7,18 +9,17 @@ import dev.weir.core.job.Decoder;
 
 /**
  * Does for a whole block of events what changes no state: it finds their strata, peeks at their
- * sizes, and tells the decoder which will probably be decoded. Each is a short loop, so cache
+ * sizes, and decodes those that will probably be decoded, or tells the decoder of them. Each is a short loop, so cache
  * misses overlap and vectors are full. The {@link EventSampler} then decides one event at a time,
  * and so no result depends on where blocks begin. {@code journal/block-scan.md} has the gains.
  */
 final class BlockLookAhead {
   private static final byte[] NO_BYTES = {};
+  private static final int[] EVERY_INDEX = IntStream.range(0, MOST_EVENTS).toArray();
 
   final EventBlock block = new EventBlock();
-  final UnkeyedEvents unkeyed;
-
-  // By event. A key that is unknown now may have a stratum by its turn.
-  final int[] numbers = new int[MOST_EVENTS];
+  final EventsDecodedAhead decoded;
+  final BlockStrata found;
 
   /** Negative for an event that still needs a peek of its own. */
   final long[] soleSizes = new long[MOST_EVENTS];
@@ -43,7 +44,8 @@ final class BlockLookAhead {
     this.decoder = decoder;
     this.gates = gates;
     this.strata = strata;
-    unkeyed = new UnkeyedEvents(compiled, decoder, strata);
+    decoded = new EventsDecodedAhead(compiled, decoder);
+    found = new BlockStrata(compiled, block, strata);
     peeksByDecoding = !decoder.gainsByShedding();
   }
 
@@ -51,15 +53,24 @@ final class BlockLookAhead {
   int take(EventBatch.Events at, boolean decodesAll, long decodeStream) {
     int count = at.takeBlock(block);
     byte[] buffer = at.buffer();
-    strata.findKeys(buffer, block.keyStarts, block.keyLengths, count, numbers);
-    unkeyed.take(buffer, block, count);
+    boolean decodesAhead = decoded.begin(buffer, count);
+    found.divide(count);
+    if (decodesAhead) {
+      // An event with no key has to be decoded to find its stratum.
+      int[] indexes = decodesAll ? EVERY_INDEX : found.unkeyed;
+      decoded.decode(buffer, block, indexes, decodesAll ? count : found.unkeyedCount);
+    }
+    found.find(buffer, decoded);
     hasPeeked = !decodesAll && peek(buffer, count, decodeStream, at.offset());
-    if (decodesAll || peeksByDecoding) {
+    if (decodesAhead) {
+      decoded.decode(buffer, block, listedIndexes, decodesAll ? 0 : listUnshed(found.keyed, found.keyedCount));
+      decoder.expect(buffer, listedStarts, listedLengths, 0);
+    } else if (decodesAll || peeksByDecoding) {
       decoder.expect(buffer, block.valueStarts, block.valueLengths, count);
     } else {
-      // A decoder that is quick with single events has no use for a list.
-      int expected = decoder.canDecodeAhead() ? 0 : listUnshed(count);
-      decoder.expect(buffer, listedStarts, listedLengths, expected);
+      int listed = listUnshed(EVERY_INDEX, count);
+      locateListed(listed);
+      decoder.expect(buffer, listedStarts, listedLengths, listed);
     }
     return count;
   }
@@ -67,22 +78,23 @@ final class BlockLookAhead {
   /** The buffer is about to be reused. */
   void finish() {
     decoder.expect(NO_BYTES, listedStarts, listedLengths, 0);
+    decoded.columns.begin(NO_BYTES);
   }
 
   /** Peeks only at the events whose strata are being sampled, as the rest will be decoded. */
   private boolean peek(byte[] buffer, int count, long decodeStream, long firstOffset) {
     int listed = 0;
-    for (int i = 0; i < count; i++) {
-      soleSizes[i] = -1;
+    for (int each = 0; each < found.keyedCount; each++) {
+      int i = found.keyed[each];
       listedIndexes[listed] = i;
-      listedStarts[listed] = block.valueStarts[i];
-      listedLengths[listed] = block.valueLengths[i];
-      listed += gates.shedding(strata.gateOf(numbers[i]));
+      listed += gates.shedding(strata.gateOf(found.numbers[i]));
     }
+    locateListed(listed);
     if (listed == 0
         || !decoder.peekSoleSizes(buffer, listedStarts, listedLengths, listed, listedSizes)) {
       return false;
     }
+    Arrays.fill(soleSizes, 0, count, -1);
     for (int each = 0; each < listed; each++) {
       int i = listedIndexes[each];
       soleSizes[i] = listedSizes[each];
@@ -92,15 +104,22 @@ final class BlockLookAhead {
   }
 
   /** An event of unknown size in a stratum that is being sampled is left out, as most are shed. */
-  private int listUnshed(int count) {
+  private int listUnshed(int[] indexes, int count) {
     int listed = 0;
-    for (int i = 0; i < count; i++) {
-      int gate = strata.gateOf(numbers[i]);
-      listedStarts[listed] = block.valueStarts[i];
-      listedLengths[listed] = block.valueLengths[i];
+    for (int each = 0; each < count; each++) {
+      int i = indexes[each];
+      int gate = strata.gateOf(found.numbers[i]);
+      listedIndexes[listed] = i;
       int isDrawn = hasPeeked ? gates.keeps(gate, (double) soleSizes[i], ranks[i]) : 0;
       listed += isDrawn | (1 - gates.shedding(gate));
     }
     return listed;
+  }
+
+  private void locateListed(int listed) {
+    for (int each = 0; each < listed; each++) {
+      listedStarts[each] = block.valueStarts[listedIndexes[each]];
+      listedLengths[each] = block.valueLengths[listedIndexes[each]];
+    }
   }
 }

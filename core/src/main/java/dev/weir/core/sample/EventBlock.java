@@ -1,12 +1,13 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.job.EventColumns;
 /**
  * Where the keys and values of some events with consecutive offsets lie in one buffer, as columns.
  * One thread owns an instance, and fills it again and again.
  */
 public final class EventBlock {
   /** Enough to fill vectors with a sample of them, and few enough to stay in a core's cache. */
-  public static final int MOST_EVENTS = 256;
+  public static final int MOST_EVENTS = EventColumns.MOST_ROWS;
 
   public final int[] keyStarts = new int[MOST_EVENTS];
   public final int[] keyLengths = new int[MOST_EVENTS];

@@ -18,6 +18,7 @@ final class EventSampler {
   private final ThresholdCache gates;
   private final StratumTable strata;
   private final BlockLookAhead ahead;
+  private final PendingPlainEvents pending;
   private final BreakdownRowSampler rows;
   private final MinMaxRecorder extremes;
   private final CompiledJob.Term[] terms;
@@ -38,7 +39,8 @@ final class EventSampler {
   private final double[] sizes;
   private final long[] plainValues;
 
-  /** Its row among the block's {@link UnkeyedEvents}, if it has one. */
+  // Its index in the block, and its row among the events decoded ahead, if it has one.
+  private int index;
   private int row;
 
   /** What the current event is to a query for which it is invalid: only its key. */
@@ -71,6 +73,7 @@ final class EventSampler {
     compiled = setup.compiled();
     decoder = setup.decoder();
     ahead = new BlockLookAhead(compiled, decoder, gates, strata);
+    pending = new PendingPlainEvents(compiled, strata.plain, ahead.decoded.columns);
     terms = compiled.terms().toArray(CompiledJob.Term[]::new);
     channelOfTerm = compiled.terms().stream().mapToInt(CompiledJob.Term::channel).toArray();
     fieldOfChannel =
@@ -115,6 +118,7 @@ final class EventSampler {
         } else {
           sample(events, count);
         }
+        decodedPlainly += pending.flush(partition);
         events.moveTo(ahead.block, count - 1);
       }
     }
@@ -126,18 +130,22 @@ final class EventSampler {
 
   private void decodeAll(EventBatch.Events at, int count) {
     for (int i = 0; i < count; i++) {
-      decodeOne(at, moveTo(at, i));
+      if (!addRow(at, i)) {
+        decodeOne(at, moveTo(at, i));
+      }
     }
   }
 
   private void sample(EventBatch.Events at, int count) {
     for (int i = 0; (i = ahead.hasPeeked ? shedFrom(i, count) : i) < count; i++) {
+      if (addRow(at, i)) {
+        continue;
+      }
       int number = moveTo(at, i);
       if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) {
         decodeOne(at, number);
       } else if (ahead.hasPeeked
-          && ahead.soleSizes[i] >= 0
-          && ahead.numbers[i] != StratumTable.UNKNOWN) {
+          && ahead.soleSizes[i] >= 0) {
         sizes[1] = (double) ahead.soleSizes[i];
         draw(at, number, true, ahead.ranks[i]);
       } else {
@@ -150,7 +158,7 @@ final class EventSampler {
   private int shedFrom(int first, int count) {
     int i = first;
     for (; i < count && ahead.soleSizes[i] >= 0; i++) {
-      int number = ahead.numbers[i];
+      int number = ahead.found.numbers[i];
       double size = (double) ahead.soleSizes[i];
       if (!gates.passIfShed(strata.gateOf(number), size, ahead.ranks[i], partition)) {
         break;
@@ -162,11 +170,50 @@ final class EventSampler {
     return i;
   }
 
+  /** Adds an event that was decoded ahead, if it needs neither a draw nor its stratum's cell. */
+  private boolean addRow(EventBatch.Events at, int i) {
+    int itsRow = ahead.decoded.rowOf(i);
+    if (itsRow == EventsDecodedAhead.NO_ROW) {
+      return false;
+    }
+    int number = ahead.found.numbers[i];
+    if (number == StratumTable.UNKNOWN) {
+      number = ahead.found.enter(i, at.buffer(), partition);
+      if (number == StratumTable.UNKNOWN || number == StratumTable.NO_KEY) {
+        return false;
+      }
+    }
+    if (strata.staysPlain(number)) {
+      strata.countPlain(number);
+      pending.add(number, itsRow);
+    } else if (gates.decodesNext(strata.gateOf(number))) {
+      takeSizes(itsRow);
+      gates.pass(strata.gateOf(number), sizes, partition);
+    } else {
+      return false;
+    }
+    decoded++;
+    if (range != null) {
+      takeSizes(itsRow);
+      noteWhole(number);
+    }
+    return true;
+  }
+
   /** Goes to an event of the block, and gives the number of its key. */
-  private int moveTo(EventBatch.Events at, int index) {
-    at.moveTo(ahead.block, index);
-    row = ahead.unkeyed.rowOf(index);
-    return ahead.numbers[index] != StratumTable.UNKNOWN ? ahead.numbers[index] : numberOfKey(at);
+  private int moveTo(EventBatch.Events at, int i) {
+    at.moveTo(ahead.block, i);
+    index = i;
+    row = ahead.decoded.rowOf(i);
+    return ahead.found.hasKey(i) ? ahead.found.numberNow(i) : StratumTable.UNKNOWN;
+  }
+
+  /** A new cell starts from its stratum's plain sums, which must then be up to date. */
+  private StratumCell cellOf(int number) {
+    if (strata.gateOf(number) == 0) {
+      decodedPlainly += pending.flush(partition);
+    }
+    return strata.cellOf(number);
   }
 
   /** A tombstone is no event. It counts as decoded, since nothing about it is left unknown. */
@@ -182,17 +229,17 @@ final class EventSampler {
     boolean valid = decode(at);
     if (valid && valuesAreSizes) {
       takeSizes();
-      int number = at.keyLength() > 0 ? numberOfKey : enterFields();
+      int number = ahead.found.hasKey(index) ? numberOfKey : enterFields(at);
       if (gates.decodesNext(strata.gateOf(number))) {
         gates.pass(strata.gateOf(number), sizes, partition);
         noteWhole(number);
         return;
       } else if (strata.isSmall(number)) {
-        addPlain(number, at.keyLength() > 0, true);
+        addPlain(number, ahead.found.hasKey(index), true);
         return;
       }
     }
-    addUnpeeked(enterKey(at, numberOfKey), valid, at.offset());
+    addUnpeeked(at, enterKey(at, numberOfKey), valid);
   }
 
   private void sampleOne(EventBatch.Events at, int numberOfKey) {
@@ -204,9 +251,9 @@ final class EventSampler {
     } else if (keyed) {
       decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
     } else if (recallRow() || decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
-      number = enterFields();
+      number = enterFields(at);
     } else { // An event whose group is unknown is always decoded.
-      addUnpeeked(StratumTable.NO_KEY, decode(at), at.offset());
+      addUnpeeked(at, StratumTable.NO_KEY, decode(at));
       return;
     }
     takeSizes();
@@ -221,7 +268,7 @@ final class EventSampler {
 
   /** Decodes or sheds a peeked event that the cached thresholds did not shed. */
   private void draw(EventBatch.Events at, int number, boolean keyed, double rank) {
-    StratumCell cell = strata.cellOf(number);
+    StratumCell cell = cellOf(number);
     if (cell == null) {
       addPlain(number, keyed, decode(at));
       return;
@@ -237,14 +284,14 @@ final class EventSampler {
   }
 
   /** Adds an event that was certain to be decoded. Sizes are what a peek would have found. */
-  private void addUnpeeked(int ofKey, boolean valid, long offset) {
+  private void addUnpeeked(EventBatch.Events at, int ofKey, boolean valid) {
     boolean keyed = ofKey != StratumTable.NO_KEY;
     if (!keyed && !valid && !isValidForSome()) {
       invalid.add(0, event, 1, partition, range != null);
       return;
     }
-    int number = keyed ? ofKey : enterFields();
-    StratumCell cell = strata.cellOf(number);
+    int number = keyed ? ofKey : enterFields(at);
+    StratumCell cell = cellOf(number);
     if (cell == null) {
       addPlain(number, keyed, valid);
       return;
@@ -258,7 +305,7 @@ final class EventSampler {
       }
     }
     cell.fill(sizes);
-    add(cell, keyed, valid, 1, offset);
+    add(cell, keyed, valid, 1, at.offset());
     leave(cell);
   }
 
@@ -284,28 +331,37 @@ final class EventSampler {
     }
   }
 
-  private int numberOfKey(EventBatch.Events at) {
-    return strata.numberOfKey(at.buffer(), at.keyStart(), at.keyLength());
-  }
-
   private int enterKey(EventBatch.Events at, int number) {
-    return number != StratumTable.UNKNOWN
-        ? number
-        : strata.enterKey(at.buffer(), at.keyStart(), at.keyLength(), partition);
+    if (number != StratumTable.UNKNOWN) {
+      return number;
+    }
+    return ahead.found.hasKey(index)
+        ? ahead.found.enter(index, at.buffer(), partition)
+        : StratumTable.NO_KEY;
   }
 
-  private int enterFields() {
-    return row != UnkeyedEvents.NO_ROW
-        ? ahead.unkeyed.enter(row, partition)
+  private int enterFields(EventBatch.Events at) {
+    return ahead.found.hasName(index)
+        ? ahead.found.enter(index, at.buffer(), partition)
         : strata.enterFields(event, partition);
   }
 
-  /** Sets all that is needed of an event that was decoded ahead, and says whether it was. */
+  /** Sets the fields of an event that was decoded ahead, and says whether it was. */
   private boolean recallRow() {
-    if (row != UnkeyedEvents.NO_ROW) {
-      ahead.unkeyed.setSizes(row, event);
+    if (row != EventsDecodedAhead.NO_ROW) {
+      ahead.decoded.columns.copyTo(row, event);
     }
-    return row != UnkeyedEvents.NO_ROW;
+    return row != EventsDecodedAhead.NO_ROW;
+  }
+
+  private void takeSizes(int ofRow) {
+    if (sizes.length == 2) { // A compiled loop takes longer to start than to run once.
+      sizes[1] = (double) ahead.decoded.columns.number(fieldOfChannel[1], ofRow);
+      return;
+    }
+    for (int channel = 1; channel < sizes.length; channel++) {
+      sizes[channel] = (double) ahead.decoded.columns.number(fieldOfChannel[channel], ofRow);
+    }
   }
 
   private void takeSizes() {
@@ -351,6 +407,9 @@ final class EventSampler {
       }
     }
     strata.plain.add(number, plainValues, partition);
+    if (plainValues[0] > 0) {
+      strata.countPlain(number);
+    }
     extremes.offer(strata.plain, number, views);
   }
 

@@ -77,6 +77,19 @@ public final class PlainSums implements GroupColumn {
     eventsAtHome[stratum] += homes[stratum] == partition ? byTerm[0] : 0;
   }
 
+  /** Adds some events that each count, given their strata and what they add to each term. */
+  void addAll(int[] strata, long[][] byTerm, int count, int partition) {
+    for (int term = 0; term < byTerm.length; term++) {
+      values[term].add(strata, byTerm[term], count);
+      if (largest[term] != null) {
+        largest[term].add(strata, byTerm[term], count);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      eventsAtHome[strata[i]] += ((homes[strata[i]] ^ partition) - 1) >>> 31;
+    }
+  }
+
   private void addToTerm(int stratum, int term, long sum, long largestEvent) {
     values[term].add(stratum, sum);
     if (largest[term] != null) {
@@ -245,16 +258,6 @@ public final class PlainSums implements GroupColumn {
 
   public long eventsAtHome(int stratum) {
     return eventsAtHome[stratum];
-  }
-
-  /** Loads a stratum into the CPU's cache. The result exists only so that the loads are made. */
-  long touch(int stratum) {
-    long sum = homes[stratum] + eventsAtHome[stratum];
-    for (int term = 0; term < values.length; term++) {
-      sum +=
-          (long) value(stratum, term) + (largest[term] == null ? 0 : largest[term].units(stratum));
-    }
-    return sum;
   }
 
   @Override

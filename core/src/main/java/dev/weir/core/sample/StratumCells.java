@@ -34,7 +34,7 @@ final class StratumCells {
   private final CompiledJob compiled;
   private final ThresholdCache gates;
   private final int leastEvents;
-  private final GroupDictionary keys = new GroupDictionary();
+  private KeyIndex keys = new KeyIndex();
   private final List<StratumCell> byNumber = new ArrayList<>();
 
   /** Kept in the order of the last sort, so that sorting again takes one pass. */
@@ -54,7 +54,6 @@ final class StratumCells {
     this.compiled = compiled;
     this.gates = gates;
     this.leastEvents = leastEvents;
-    keys.add(Stratum.OVERFLOW.name());
     overflow = new StratumCell(compiled, Stratum.OVERFLOW, 0, false);
     register(overflow);
   }
@@ -89,7 +88,7 @@ final class StratumCells {
     Predicate<StratumCell> stays = wanted.or(overflow::equals);
     List<StratumCell> kept = byNumber.stream().filter(stays).toList();
     if (kept.size() < byNumber.size() * 3 / 4) {
-      keys.retain(number -> stays.test(byNumber.get(number)));
+      keys = keys.retaining(number -> stays.test(byNumber.get(number)));
       byNumber.clear();
       byName.clear();
       kept.forEach(this::register);
@@ -108,13 +107,13 @@ final class StratumCells {
   }
 
   /** The cell for one of some keys, or null. */
-  StratumCell find(GroupNames others, int key) {
+  StratumCell find(PackedKeys others, int key) {
     int number = keys.find(others, key);
-    return number == GroupDictionary.ABSENT ? null : byNumber.get(number);
+    return number == KeyIndex.ABSENT ? null : byNumber.get(number);
   }
 
   /** Takes a new cell, for one of some keys that has none. */
-  void add(GroupNames others, int key, StratumCell cell) {
+  void add(PackedKeys others, int key, StratumCell cell) {
     keys.add(others, key);
     register(cell);
   }

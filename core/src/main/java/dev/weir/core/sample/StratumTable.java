@@ -58,23 +58,21 @@ final class StratumTable {
   private final byte[] name;
 
   /** Each stratum's key or, for events without one, its name. Only a name ends as names do. */
-  private final GroupDictionary keys = new GroupDictionary();
+  private final KeyIndex index = new KeyIndex();
 
-  /** By stratum; 0 for one without a cell. */
-  private int[] cellNumbers = {0};
+  private final PackedKeys packedName = new PackedKeys();
+
+  /**
+   * By stratum: its cell's number, or else minus the events in its plain sums, as far as they
+   * matter. It is all that an event needs in order to know where it goes.
+   */
+  private int[] states = {0};
 
   private BitSet beganWithCell = new BitSet();
 
-  /** Written only so that the compiler cannot drop the loads of {@link #findKeys}. */
+  /** Written only so that the compiler cannot drop the loads of {@link #findAll}. */
   @SuppressWarnings("unused")
   private long touched;
-
-  // For a block: those of its events that have keys, and the strata that have no cell.
-  private final int[] listedIndexes = new int[EventBlock.MOST_EVENTS];
-  private final int[] listedStarts = new int[EventBlock.MOST_EVENTS];
-  private final int[] listedLengths = new int[EventBlock.MOST_EVENTS];
-  private final int[] listedNumbers = new int[EventBlock.MOST_EVENTS];
-  private final int[] withoutCells = new int[EventBlock.MOST_EVENTS];
 
   private int room;
   private int roomLeft;
@@ -106,76 +104,35 @@ final class StratumTable {
     isReplay = recorded != null;
     beganWithCell = isReplay && hasPlainSums ? BitSet.valueOf(recorded.bytes()) : new BitSet();
     cells.beginPartial(windowMs, hasPlainSums ? room / ROOM_OF_A_CELL : room, allocation, recorded);
-    Arrays.fill(cellNumbers, 0);
-    keys.clear();
+    index.clear();
     names.clear();
     plain.clear();
     byte[] overflow = Stratum.OVERFLOW.name();
-    keys.add(overflow);
     plain.begin(names.add(overflow, 0, overflow.length), 0);
   }
 
   /**
-   * Does {@link #numberOfKey} for a block of keys, and loads their gates or sums into the cache. A
-   * number holds until the partial ends, but an unknown key may come to have one.
+   * Does {@link #find} for a block, and loads the gates into the cache. A number holds until the
+   * partial ends, but an unknown key may come to have one.
    */
-  void findKeys(byte[] buffer, int[] starts, int[] lengths, int count, int[] numbers) {
-    if (keys.size() < MANY) {
+  void findAll(PackedKeys keys, int[] places, int count, int[] numbers) {
+    if (names.size() < MANY) {
       for (int i = 0; i < count; i++) {
-        numbers[i] = numberOfKey(buffer, starts[i], lengths[i]);
+        numbers[i] = find(keys, places[i]);
       }
       return;
     }
-    int listed = 0;
-    for (int i = 0; i < count; i++) {
-      numbers[i] = UNKNOWN;
-      listedIndexes[listed] = i;
-      listedStarts[listed] = starts[i];
-      listedLengths[listed] = lengths[i];
-      listed += -lengths[i] >>> 31;
-    }
-    findNames(buffer, listedStarts, listedLengths, listed, listedNumbers);
-    for (int i = 0; i < listed; i++) {
-      if (mayBeKey(buffer, listedStarts[i], listedLengths[i])) {
-        numbers[listedIndexes[i]] = listedNumbers[i];
-      }
-    }
-  }
-
-  /** The same for the names of events that have no key. */
-  void findNames(byte[] buffer, int[] starts, int[] lengths, int count, int[] numbers) {
-    if (keys.size() < MANY) {
-      for (int i = 0; i < count; i++) {
-        numbers[i] = find(buffer, starts[i], lengths[i]);
-      }
-      return;
-    }
-    keys.findAll(buffer, starts, lengths, count, numbers);
+    index.findAll(keys, places, count, numbers);
     long sum = 0;
-    int small = 0;
     for (int i = 0; i < count; i++) {
-      numbers[i] = Math.max(UNKNOWN, numbers[i]);
       sum += gates.touch(gateOf(numbers[i]));
-      withoutCells[small] = numbers[i];
-      small += (gateOf(numbers[i]) - 1) >>> 31;
-    }
-    for (int i = 0; i < small; i++) {
-      sum += plain.touch(withoutCells[i]);
     }
     touched = sum;
   }
 
-  /** The number of a key's stratum, or {@link #UNKNOWN}. */
-  int numberOfKey(byte[] buffer, int start, int length) {
-    return mayBeKey(buffer, start, length) ? find(buffer, start, length) : UNKNOWN;
-  }
-
-  private static boolean mayBeKey(byte[] buffer, int start, int length) {
-    return length > 0 && buffer[start + length - 1] != GroupNames.END;
-  }
-
-  private int find(byte[] buffer, int start, int length) {
-    return Math.max(UNKNOWN, keys.find(buffer, start, length));
+  /** The number of the stratum with a key or a name, or {@link #UNKNOWN}. */
+  int find(PackedKeys keys, int place) {
+    return index.find(keys, place);
   }
 
   private int spell(Event event) {
@@ -187,51 +144,55 @@ final class StratumTable {
    *
    * @return {@link #NO_KEY} if the key is not well formed
    */
-  int enterKey(byte[] buffer, int start, int length, int partition) {
-    if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
+  int enterKey(PackedKeys keys, int place, byte[] buffer, int start, int length, int partition) {
+    if (!decoder.readKey(buffer, start, length, keyFields)) {
       return NO_KEY;
     }
     int nameLength = spell(keyFields);
     return length > nameLength + MOST_KEY_PADDING
         ? UNKNOWN
-        : enter(buffer, start, length, name, 0, nameLength, partition);
+        : enter(keys, place, name, 0, nameLength, partition);
   }
 
   /** The stratum of an event without a key, whose stratum fields have been read. */
   int enterFields(Event event, int partition) {
     int length = spell(event);
-    return length < 0 ? UNKNOWN : enterName(name, 0, length, partition);
-  }
-
-  /** The same if its name has been spelt. */
-  int enterName(byte[] buffer, int start, int length, int partition) {
-    if (length > name.length - Decoder.PADDING) {
+    if (length < 0) {
       return UNKNOWN;
     }
-    int known = find(buffer, start, length);
-    return known != UNKNOWN
-        ? known
-        : enter(buffer, start, length, buffer, start, length, partition);
+    packedName.cutTo(packedName.first());
+    int place = packedName.add(name, 0, length);
+    int known = find(packedName, place);
+    return known != UNKNOWN ? known : enterName(packedName, place, name, 0, partition);
+  }
+
+  /** Gives an unknown name a stratum. It comes both packed and as it is spelt. */
+  int enterName(PackedKeys keys, int place, byte[] spelt, int at, int partition) {
+    return keys.length(place) > name.length - Decoder.PADDING
+        ? UNKNOWN
+        : enter(keys, place, spelt, at, keys.length(place), partition);
   }
 
   private int enter(
-      byte[] key, int start, int length, byte[] spelt, int at, int nameLength, int partition) {
+      PackedKeys keys, int place, byte[] spelt, int at, int nameLength, int partition) {
+    int length = keys.length(place);
     int needed =
         1 + (hasPlainSums ? Math.max(length, nameLength) : nameLength) / NAME_BYTES_PER_ROOM;
     if (nameLength < 0 || needed > roomLeft) {
       return UNKNOWN;
     }
     roomLeft -= needed;
-    int stratum = keys.add(key, start, length);
+    int stratum = index.add(keys, place);
     names.add(spelt, at, nameLength);
     plain.begin(stratum, partition);
-    if (stratum == cellNumbers.length) {
-      cellNumbers = FlatArrays.reserve(cellNumbers, stratum + 1);
+    if (stratum == states.length) {
+      states = FlatArrays.reserve(states, stratum + 1);
     }
+    states[stratum] = 0;
     if (!hasPlainSums) {
       giveCell(stratum);
     } else if (hasRoomForCell()
-        && (isReplay ? beganWithCell.get(stratum) : cells.find(keys.names(), stratum) != null)) {
+        && (isReplay ? beganWithCell.get(stratum) : cells.find(keys, place) != null)) {
       beganWithCell.set(stratum);
       giveCell(stratum);
     }
@@ -244,35 +205,43 @@ final class StratumTable {
   }
 
   private void giveCell(int stratum) {
-    GroupNames ofKeys = keys.names();
-    StratumCell cell = cells.find(ofKeys, stratum);
+    int place = index.placeOf(stratum);
+    StratumCell cell = cells.find(index.keys, place);
     if (cell == null) {
       byte[] own = names.copyOf(stratum);
-      boolean keyed = mayBeKey(ofKeys.buffer(), ofKeys.start(stratum), ofKeys.length(stratum));
+      boolean keyed = index.keys.length(place) > 0 && index.keys.lastByte(place) != GroupNames.END;
       cell = new StratumCell(compiled, new Stratum(own), shardOf(stratum), keyed);
-      cells.add(ofKeys, stratum, cell);
+      cells.add(index.keys, place, cell);
     }
     cells.enter(cell, stratum, plain);
-    cellNumbers[stratum] = cell.number;
+    states[stratum] = cell.number;
     roomLeft -= hasPlainSums ? ROOM_OF_A_CELL : 0;
   }
 
   int shardOf(int stratum) {
-    return stratum == UNKNOWN || cellNumbers[stratum] != 0
-        ? cells.get(cellNumbers[stratum]).shard
+    return stratum == UNKNOWN || states[stratum] > 0
+        ? cells.get(states[stratum]).shard
         : shards.shardOf(names.buffer(), names.start(stratum));
   }
 
   /** The number of a stratum's gate in the {@link ThresholdCache}. */
   int gateOf(int stratum) {
-    return cellNumbers[stratum];
+    return Math.max(0, states[stratum]);
   }
 
   /** Whether a stratum's next event is sure to go to its plain sums. */
   boolean isSmall(int stratum) {
-    return cellNumbers[stratum] == 0
-        && stratum != UNKNOWN
-        && plain.events(stratum) < EVENTS_WORTH_A_CELL;
+    return states[stratum] <= 0 && states[stratum] > -EVENTS_WORTH_A_CELL && stratum != UNKNOWN;
+  }
+
+  /** Whether a known stratum's next event goes to its plain sums, for its size or for lack of room. */
+  boolean staysPlain(int stratum) {
+    return states[stratum] <= 0 && (states[stratum] > -EVENTS_WORTH_A_CELL || !hasRoomForCell());
+  }
+
+  /** Must be told of each event that counts in a stratum's plain sums. */
+  void countPlain(int stratum) {
+    states[stratum] = Math.max(states[stratum] - 1, -EVENTS_WORTH_A_CELL);
   }
 
   /** The cell that takes a stratum's next event, up to date; null if its plain sums do. */
@@ -283,13 +252,12 @@ final class StratumTable {
       }
       return cells.overflow;
     }
-    if (cellNumbers[stratum] == 0) {
-      if (isSmall(stratum) || !hasRoomForCell()) {
-        return null;
-      }
+    if (staysPlain(stratum)) {
+      return null;
+    } else if (states[stratum] <= 0) {
       giveCell(stratum);
     }
-    StratumCell cell = cells.get(cellNumbers[stratum]);
+    StratumCell cell = cells.get(states[stratum]);
     gates.collect(cell);
     return cell;
   }

@@ -1,5 +1,6 @@
 package dev.weir.query.json;
 
+import dev.weir.core.job.EventColumns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.EpochUnit;
@@ -80,33 +81,78 @@ public final class FieldReader {
         || readAnyJson(buffer, at, end, into);
   }
 
-  /** The usual text, with no branch on its length: up to 16 bytes of ASCII. */
   private boolean readShortText(byte[] buffer, int quote, int end, Event into) {
-    long first = SwarBytes.load(buffer, quote + 1);
-    long second = SwarBytes.load(buffer, quote + 1 + Long.BYTES);
-    int length = SwarBytes.first(JsonTokens.firstSpecial(first));
-    length += SwarBytes.first(JsonTokens.firstSpecial(second)) & -(length >> 3);
-    int stop = quote + 1 + length;
-    if (length == 0
-        || stop >= end
-        || buffer[stop] != '"'
-        || buffer[quote] != '"'
-        || (values.length > 0 && !values[0].is(first, second, length))) {
+    int length = shortTextLength(buffer, quote);
+    if (length == 0 || quote + 1 + length >= end) {
       return false;
     }
     into.setText(index, buffer, quote + 1, length);
     return true;
   }
 
-  /** The usual integer: under 8 digits, before a comma or a brace. */
+  /** The usual text, with no branch on its length, is 1 to 16 bytes of ASCII. Any other gives 0. */
+  private int shortTextLength(byte[] buffer, int quote) {
+    long first = SwarBytes.load(buffer, quote + 1);
+    long second = SwarBytes.load(buffer, quote + 1 + Long.BYTES);
+    int length = SwarBytes.first(JsonTokens.firstSpecial(first));
+    length += SwarBytes.first(JsonTokens.firstSpecial(second)) & -(length >> 3);
+    boolean isUsual =
+        buffer[quote + 1 + length] == '"'
+            && buffer[quote] == '"'
+            && (values.length == 0 || values[0].is(first, second, length));
+    return isUsual ? length : 0;
+  }
+
   private boolean readShortInteger(byte[] buffer, int at, int end, Event into) {
     long word = SwarBytes.load(buffer, at);
+    int digits = shortIntegerDigits(word);
+    return digits > 0 && at + digits < end && setNumber(SwarBytes.decimal(word, digits), into);
+  }
+
+  /** The usual integer has under 8 digits, before a comma or a brace. Any other gives 0. */
+  private static int shortIntegerDigits(long word) {
     int digits = SwarBytes.leadingDigits(word) & (Long.BYTES - 1);
     int next = (byte) (word >>> (Byte.SIZE * digits));
-    return digits > 0
-        && (next - ',') * (next - '}') == 0
-        && at + digits < end
-        && setNumber(SwarBytes.decimal(word, digits), into);
+    return (next - ',') * (next - '}') == 0 ? digits : 0;
+  }
+
+  /**
+   * Reads the usual values of some well-formed events into rows, up to the first that is unusual or
+   * absent, whose index it gives.
+   *
+   * @param starts where each event's value begins
+   */
+  int readUsual(byte[] buffer, int[] starts, int from, int count, EventColumns into, int firstRow) {
+    if (isPlainText) {
+      return readShortTexts(buffer, starts, from, count, into, firstRow);
+    }
+    return isPlainInteger ? readShortIntegers(buffer, starts, from, count, into, firstRow) : from;
+  }
+
+  private int readShortTexts(
+      byte[] buffer, int[] starts, int from, int count, EventColumns into, int firstRow) {
+    for (int i = from; i < count; i++) {
+      int length = starts[i] < 0 ? 0 : shortTextLength(buffer, starts[i]);
+      if (length == 0) {
+        return i;
+      }
+      into.setText(index, firstRow + i, starts[i] + 1, length);
+    }
+    return count;
+  }
+
+  private int readShortIntegers(
+      byte[] buffer, int[] starts, int from, int count, EventColumns into, int firstRow) {
+    for (int i = from; i < count; i++) {
+      long word = starts[i] < 0 ? 0 : SwarBytes.load(buffer, starts[i]);
+      int digits = shortIntegerDigits(word);
+      long value = SwarBytes.decimal(word, digits);
+      if (digits == 0 || !isInRange(value)) {
+        return i;
+      }
+      into.setNumber(index, firstRow + i, value);
+    }
+    return count;
   }
 
   private boolean readAnyJson(byte[] buffer, int at, int end, Event into) {
@@ -346,8 +392,12 @@ public final class FieldReader {
     return !overflowed && setNumber(value, into);
   }
 
+  private boolean isInRange(long value) {
+    return value >= field.min() && value <= field.max();
+  }
+
   private boolean setNumber(long value, Event into) {
-    if (value < field.min() || value > field.max()) {
+    if (!isInRange(value)) {
       return false;
     }
     into.setNumber(index, value);

@@ -1,5 +1,6 @@
 package dev.weir.query.json;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -145,12 +146,17 @@ public final class JsonEventReader implements FullEventReader {
   private int provedAt = -1;
   private int provedLength;
 
+  // For a block of events: where each ends, and by field, where its values begin.
+  private final int[] blockEnds = new int[EventColumns.MOST_ROWS];
+  private final int[][] blockStarts;
+
   public JsonEventReader(Job job) {
     fields = job.members();
     values = new JsonFields(job);
     entersArrays = !job.rules().isBeforeFormat4();
     isFlat = isFlat(job);
     valueStarts = new int[fields.size()];
+    blockStarts = new int[fields.size()][EventColumns.MOST_ROWS];
     top = new Level(IntStream.range(0, fields.size()).boxed().toList(), 0, VectorJsonScanner.TOP);
     suitsVectors = VectorJsonScanner.canFind(members);
   }
@@ -247,20 +253,41 @@ public final class JsonEventReader implements FullEventReader {
     return VectorLoop.SHAPES.isFast() && (shapes == null || !shapes.isOutdone());
   }
 
-  /** Decodes an event, in any order, and says whether it is of a known shape and valid. */
-  public boolean decodeByShape(byte[] buffer, int start, int length, Event into) {
+  /** Decodes a block of events into rows. Only those of known shapes can be valid. */
+  public void decodeByShapes(
+      byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
     provedAt = -1;
-    return matchesAShape(buffer, start, length) && readProved(buffer, start, length, into) == null;
+    for (int i = 0; i < count; i++) {
+      into.setValid(firstRow + i, locateByShape(buffer, starts[i], lengths[i], i));
+    }
+    for (int field = 0; field < blockStarts.length; field++) {
+      values.readColumn(field, buffer, blockStarts[field], blockEnds, count, into, firstRow);
+    }
+  }
+
+  private boolean locateByShape(byte[] buffer, int start, int length, int index) {
+    boolean matches = matchesAShape(buffer, start, length);
+    int[] located = isFlat || !matches ? found : locateNested(buffer, start, start + length);
+    blockEnds[index] = start + length;
+    for (int field = 0; field < blockStarts.length; field++) {
+      blockStarts[field][index] = matches ? located[field] : ValidatingJsonScanner.ABSENT;
+    }
+    return matches;
   }
 
   private String readProved(byte[] buffer, int start, int length, Event into) {
     into.forgetBadFields();
-    if (isFlat) {
-      return values.read(buffer, found, firstFound, start + length, into);
-    }
+    int end = start + length;
+    return isFlat
+        ? values.read(buffer, found, firstFound, end, into)
+        : values.read(buffer, locateNested(buffer, start, end), 0, end, into);
+  }
+
+  /** Where each field begins in the event that was just proved. */
+  private int[] locateNested(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
-    top.takeMembers(buffer, start, start + length);
-    return values.read(buffer, valueStarts, 0, start + length, into);
+    top.takeMembers(buffer, start, end);
+    return valueStarts;
   }
 
   private String judge(byte[] buffer, int start, int length, Event into) {

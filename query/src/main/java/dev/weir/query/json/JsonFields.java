@@ -1,5 +1,6 @@
 package dev.weir.query.json;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -19,6 +20,7 @@ public final class JsonFields {
   private final List<Field> fields;
   private final FieldReader[] readers;
   private final BadFields bad;
+  private final Event unusual;
   private final boolean mayBeFramed;
   private final LastIllegalValue illegal = new LastIllegalValue();
 
@@ -27,6 +29,7 @@ public final class JsonFields {
     readers = new FieldReader[fields.size()];
     Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
     bad = new BadFields(job);
+    unusual = new Event(fields.size());
     mayBeFramed = !job.rules().isBeforeFormat4();
   }
 
@@ -64,9 +67,7 @@ public final class JsonFields {
     for (int field = 0; field < readers.length; field++) {
       int at = valueStarts[first + field];
       if (at < 0 || !readers[field].readJson(buffer, at, end, into)) {
-        // The value is known to be well formed, so if it begins with an n it is null.
-        boolean isNull = at == ValidatingJsonScanner.ABSENT || (at >= 0 && buffer[at] == 'n');
-        if ((isNull && fields.get(field).optional()) || fields.get(field).isInHeader()) {
+        if (meansNull(field, buffer, at)) {
           into.setNull(field);
         } else if (bad.reject(field, into) && problem == null) {
           illegal.set(buffer, at < 0 ? ValidatingJsonScanner.ABSENT : at, end);
@@ -75,6 +76,37 @@ public final class JsonFields {
       }
     }
     return problem;
+  }
+
+  /** For a value that could not be read. It is well formed, so if it begins with an n it is null. */
+  private boolean meansNull(int field, byte[] buffer, int at) {
+    boolean isNull = at == ValidatingJsonScanner.ABSENT || (at >= 0 && buffer[at] == 'n');
+    return (isNull && fields.get(field).optional()) || fields.get(field).isInHeader();
+  }
+
+  /**
+   * Reads one field of some well-formed events, given where its values begin and the events end.
+   * Where the field is bad, the row becomes invalid.
+   */
+  void readColumn(
+      int field, byte[] buffer, int[] starts, int[] ends, int count, EventColumns into, int firstRow) {
+    FieldReader reader = readers[field];
+    for (int i = reader.readUsual(buffer, starts, 0, count, into, firstRow);
+        i < count;
+        i = reader.readUsual(buffer, starts, i + 1, count, into, firstRow)) {
+      if (into.isValid(firstRow + i)) {
+        readUnusual(field, buffer, starts[i], ends[i], into, firstRow + i);
+      }
+    }
+  }
+
+  private void readUnusual(int field, byte[] buffer, int at, int end, EventColumns into, int row) {
+    if (at < 0 || !readers[field].readJson(buffer, at, end, unusual)) {
+      into.setValid(row, meansNull(field, buffer, at));
+      unusual.setNull(field);
+    }
+    into.set(field, row, unusual);
+    unusual.setNull(field); // Its text may be huge.
   }
 
   private String reason(int field, int at) {
