@@ -146,7 +146,8 @@ public final class JsonEventReader implements FullEventReader {
   private int provedAt = -1;
   private int provedLength;
 
-  // For a block of events: where each ends, and by field, where its values begin.
+  // For a block of events: where the JSON of each lies, and by field, where its values begin.
+  private final int[] blockFirsts = new int[EventColumns.MOST_ROWS];
   private final int[] blockEnds = new int[EventColumns.MOST_ROWS];
   private final int[][] blockStarts;
 
@@ -215,15 +216,20 @@ public final class JsonEventReader implements FullEventReader {
   private boolean matchesAShape(byte[] buffer, int start, int length) {
     if (!VectorLoop.SHAPES.isFast()) {
       return false;
-    } else if (shapes == null) {
+    }
+    turnToShapes();
+    int first = values.jsonStart(buffer, start, length);
+    return shapes.matches(buffer, first, JsonTokens.trimEnd(buffer, first, start + length));
+  }
+
+  private void turnToShapes() {
+    if (shapes == null) {
       shapes = new ShapeMatcher(members);
     }
     if (found != shapes.valueStarts()) { // Storing a reference costs a GC barrier.
       found = shapes.valueStarts();
       firstFound = 0;
     }
-    int first = values.jsonStart(buffer, start, length);
-    return shapes.matches(buffer, first, JsonTokens.trimEnd(buffer, first, start + length));
   }
 
   private boolean passesScan(byte[] buffer, int start, int length) {
@@ -257,22 +263,42 @@ public final class JsonEventReader implements FullEventReader {
   public void decodeByShapes(
       byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
     provedAt = -1;
+    matchAll(buffer, starts, lengths, count);
     for (int i = 0; i < count; i++) {
-      into.setValid(firstRow + i, locateByShape(buffer, starts[i], lengths[i], i));
+      into.setValid(firstRow + i, shapes.hasMatched(i));
     }
-    for (int field = 0; field < blockStarts.length; field++) {
-      values.readColumn(field, buffer, blockStarts[field], blockEnds, count, into, firstRow);
+    int[][] byField = isFlat ? shapes.blockStarts() : locateAllNested(buffer, starts, count);
+    for (int field = 0; field < byField.length; field++) {
+      values.readColumn(field, buffer, byField[field], blockEnds, count, into, firstRow);
     }
   }
 
-  private boolean locateByShape(byte[] buffer, int start, int length, int index) {
-    boolean matches = matchesAShape(buffer, start, length);
-    int[] located = isFlat || !matches ? found : locateNested(buffer, start, start + length);
-    blockEnds[index] = start + length;
-    for (int field = 0; field < blockStarts.length; field++) {
-      blockStarts[field][index] = matches ? located[field] : ValidatingJsonScanner.ABSENT;
+  private void matchAll(byte[] buffer, int[] starts, int[] lengths, int count) {
+    for (int i = 0; i < count; i++) {
+      blockFirsts[i] = values.jsonStart(buffer, starts[i], lengths[i]);
+      blockEnds[i] = JsonTokens.trimEnd(buffer, blockFirsts[i], starts[i] + lengths[i]);
     }
-    return matches;
+    turnToShapes();
+    shapes.matchAll(buffer, blockFirsts, blockEnds, count);
+  }
+
+  /** Makes an event of the block that was matched the one that was last proved. */
+  private void recall(int event) {
+    turnToShapes();
+    for (int member = 0; member < found.length; member++) {
+      found[member] = shapes.blockStarts()[member][event];
+    }
+  }
+
+  private int[][] locateAllNested(byte[] buffer, int[] starts, int count) {
+    for (int i = 0; i < count; i++) {
+      recall(i);
+      int[] located = locateNested(buffer, starts[i], blockEnds[i]);
+      for (int field = 0; field < located.length; field++) {
+        blockStarts[field][i] = located[field];
+      }
+    }
+    return blockStarts;
   }
 
   private String readProved(byte[] buffer, int start, int length, Event into) {

@@ -71,6 +71,11 @@ final class ShapeGraph {
     }
   }
 
+  /** It grows whenever more can be matched. */
+  int steps() {
+    return steps;
+  }
+
   boolean isFull() {
     return steps >= MOST_STEPS;
   }

@@ -1,5 +1,6 @@
 package dev.weir.query.json;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.query.json.VectorJsonScanner.Member;
 import java.util.Arrays;
 import java.util.List;
@@ -7,8 +8,8 @@ import java.util.List;
 /**
  * Proves that an event is a JSON object by matching it against the shapes of earlier ones, with
  * about one vector for each member, and notes where some members' values begin. Producers write
- * events in a few shapes, so nearly all match. It takes one event at a time, and serves samples and
- * small batches as well as full blocks.
+ * events in a few shapes, so nearly all match. It takes one event at a time, or several through a
+ * {@link ShapeTable}.
  *
  * <p>It only accepts. The {@link ValidatingJsonScanner} judges the rest, and the valid ones are
  * then learnt. One thread owns an instance. {@code journal/shape-matching.md} has the measurements.
@@ -25,12 +26,23 @@ final class ShapeMatcher {
 
   private static final int EVENTS_BETWEEN_TRIES = 32;
 
+  /** Fewer events than this are quicker one at a time. */
+  private static final int FEWEST_FOR_TABLE = 4;
+
   private final VectorLoop.Watch watch = VectorLoop.SHAPES.new Watch();
   private final List<Member> members;
 
   private final int[] valueStarts;
 
+  private final ShapeTable table;
+
+  // For a block: whether each event matched, and by member, where its values begin.
+  private final boolean[] matched = new boolean[EventColumns.MOST_ROWS];
+  private final int[][] blockStarts;
+
   private ShapeGraph graph;
+  private int stepsInTable;
+  private boolean fitsTable;
   private long events;
   private int lessons;
   private int misses;
@@ -43,6 +55,8 @@ final class ShapeMatcher {
   ShapeMatcher(List<Member> members) {
     this.members = members;
     valueStarts = new int[members.size()];
+    table = new ShapeTable(members.size());
+    blockStarts = new int[members.size()][EventColumns.MOST_ROWS];
     graph = new ShapeGraph(members);
   }
 
@@ -56,7 +70,8 @@ final class ShapeMatcher {
     boolean isTried = ++events % EVENTS_BETWEEN_TRIES == 0 || !isOutdone();
     if (isTried && end <= buffer.length - ByteLanes.LANES) {
       boolean isTimed = watch.begin();
-      boolean matches = reachesEnd(buffer, start, end);
+      Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
+      boolean matches = reachesEnd(graph.start, buffer, start, end);
       if (isTimed) {
         watch.end(end - start);
       }
@@ -69,7 +84,8 @@ final class ShapeMatcher {
       wasted = Math.min(MOST_WASTED, isTried ? wasted + 1 : wasted);
       if (++misses == MISSES_BEFORE_FORGETTING) {
         graph = new ShapeGraph(members);
-        lessons = misses = wasted = 0;
+        lessons = misses = wasted = stepsInTable = 0;
+        fitsTable = false;
       }
     }
     return false;
@@ -78,6 +94,65 @@ final class ShapeMatcher {
   /** Where the last value of each member begins in the event just matched, or ABSENT. */
   int[] valueStarts() {
     return valueStarts;
+  }
+
+  /** Does {@link #matches} for a block of events, which lie in order in their buffer. */
+  void matchAll(byte[] buffer, int[] starts, int[] ends, int count) {
+    if (stepsInTable != graph.steps()) {
+      stepsInTable = graph.steps();
+      fitsTable = table.copy(graph);
+    }
+    if (count < FEWEST_FOR_TABLE || !fitsTable || ends[count - 1] > buffer.length - ByteLanes.LANES) {
+      for (int i = 0; i < count; i++) {
+        keep(i, matches(buffer, starts[i], ends[i]));
+      }
+      return;
+    }
+    events += count;
+    boolean isTimed = watch.begin(count);
+    table.follow(buffer, starts, count, ends[count - 1]);
+    if (isTimed) {
+      watch.end(ends[count - 1] - starts[0]);
+    }
+    for (int member = 0; member < blockStarts.length; member++) {
+      for (int i = 0; i < count; i++) {
+        blockStarts[member][i] = table.valueStart(member, i);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      matched[i] = table.stoppedAt(i) == ends[i] && table.stoppedBefore(i) == graph.end;
+      if (!matched[i]) {
+        carryOn(i, buffer, starts[i], ends[i]);
+      }
+    }
+    wasted = Math.max(0, wasted - count);
+  }
+
+  /** Takes an event on from where the table stopped, which is often at an escape. */
+  private void carryOn(int event, byte[] buffer, int start, int end) {
+    int at = table.stoppedAt(event);
+    for (int member = 0; member < valueStarts.length; member++) {
+      valueStarts[member] = at == start ? ValidatingJsonScanner.ABSENT : blockStarts[member][event];
+    }
+    keep(event, reachesEnd(table.stoppedBefore(event), buffer, at, end));
+    wasted += matched[event] ? 0 : 1; // It earns nothing, and is a miss when it is tried alone.
+  }
+
+  private void keep(int event, boolean matches) {
+    matched[event] = matches;
+    for (int member = 0; member < valueStarts.length; member++) {
+      blockStarts[member][event] = matches ? valueStarts[member] : ValidatingJsonScanner.ABSENT;
+    }
+  }
+
+  /** Whether an event of the last block matched. */
+  boolean hasMatched(int event) {
+    return matched[event];
+  }
+
+  /** By member, its {@linkplain #valueStarts start} in each event of the last block. */
+  int[][] blockStarts() {
+    return blockStarts;
   }
 
   /** Takes a valid event that did not match, with no space after it. */
@@ -93,9 +168,8 @@ final class ShapeMatcher {
   }
 
   /** Positions only rise, so a path that stops at the end has matched no byte beyond it. */
-  private boolean reachesEnd(byte[] buffer, int start, int end) {
-    Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
-    ShapeStep step = follow(graph.start, buffer, start, end);
+  private boolean reachesEnd(ShapeStep first, byte[] buffer, int start, int end) {
+    ShapeStep step = follow(first, buffer, start, end);
     while (stoppedAt < end) {
       if (stoppedLanes >= step.least) {
         step.surprise(stoppedLanes, events);

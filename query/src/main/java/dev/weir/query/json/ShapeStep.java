@@ -33,7 +33,9 @@ final class ShapeStep {
   private static final int EVENTS_FOR_A_SURPRISE = 24;
   private static final int MOST_DEBT = 16 * EVENTS_FOR_A_SURPRISE;
 
-  private final byte[] rules = new byte[3 * LANES];
+  static final int RULE_BYTES = 3 * LANES;
+
+  private final byte[] rules = new byte[RULE_BYTES];
 
   /** How many lanes must match. A step that is still blank matches none. */
   int least = 1;
@@ -87,12 +89,16 @@ final class ShapeStep {
   }
 
   private static byte[] spell(int[] required, int count, int run) {
-    byte[] rules = new byte[3 * LANES];
+    byte[] rules = new byte[RULE_BYTES];
     for (int lane = 0; lane < count; lane++) {
       fill(rules, lane, lane + 1, required[lane]);
     }
     fill(rules, count, LANES, run);
     return rules;
+  }
+
+  void copyRules(byte[] into, int at) {
+    System.arraycopy(rules, 0, into, at, RULE_BYTES);
   }
 
   boolean isBlank() {
@@ -137,13 +143,18 @@ final class ShapeStep {
 
   /** How many lanes match before the first that does not. It reads a whole vector. */
   int matchingLanes(byte[] buffer, int at) {
+    return matchingLanes(rules, 0, buffer, at);
+  }
+
+  /** The same for a {@linkplain #copyRules copy} of a step's rules. */
+  static int matchingLanes(byte[] rules, int first, byte[] buffer, int at) {
     try {
       Object bytes = (Object) LOAD.invokeExact(buffer, at);
-      Object flipped = (Object) FLIP_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, 0));
+      Object flipped = (Object) FLIP_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, first));
       Object low =
-          (Object) LESS_LANES.invokeExact(flipped, (Object) LOAD.invokeExact(rules, LANES));
+          (Object) LESS_LANES.invokeExact(flipped, (Object) LOAD.invokeExact(rules, first + LANES));
       Object excepted =
-          (Object) EQUAL_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, 2 * LANES));
+          (Object) EQUAL_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, first + 2 * LANES));
       return (int) FIRST_TRUE.invokeExact((Object) OR.invokeExact(low, excepted));
     } catch (Throwable e) {
       throw new IllegalStateException(e);

@@ -120,7 +120,13 @@ public final class VectorLoop {
 
     /** Whether the run that follows is timed, and so must be ended. */
     boolean begin() {
-      if (--untilTiming > 0) {
+      return begin(1);
+    }
+
+    /** The same for a run that stands for several. */
+    boolean begin(int runs) {
+      untilTiming -= runs;
+      if (untilTiming > 0) {
         return false;
       }
       startNs = System.nanoTime();

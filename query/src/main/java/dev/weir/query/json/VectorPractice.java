@@ -38,6 +38,11 @@ final class VectorPractice {
 
   private static final ShapeMatcher SHAPES = new ShapeMatcher(MEMBERS);
 
+  // The last of a block is cut short, which stops all the others too.
+  private static final int[] BLOCK_STARTS = IntStream.range(0, RUNS).map(i -> START).toArray();
+  private static final int[] BLOCK_ENDS =
+      IntStream.range(0, RUNS).map(i -> i < RUNS - 1 ? END : END - Long.SIZE).toArray();
+
   static {
     SHAPES.learn(BUFFER, START, END);
     SHAPES.learn(ODD_EVENTS.get(0), 0, ODD_EVENTS.get(0).length - Long.SIZE);
@@ -53,9 +58,11 @@ final class VectorPractice {
         return 0;
       }
     }
-    return 2
-        * RUNS
-        * EVENT.length(); // It allows for the odd ones, and a caller that is still cold.
+    for (int run = 0; run < 2; run++) {
+      SHAPES.matchAll(BUFFER, BLOCK_STARTS, BLOCK_ENDS, RUNS - run);
+    }
+    // It allows for the odd ones, and a caller that is still cold.
+    return 4 * RUNS * EVENT.length();
   }
 
   static int validate() {
