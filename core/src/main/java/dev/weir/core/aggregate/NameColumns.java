@@ -18,41 +18,37 @@ public final class NameColumns {
 
   /** Writes one message after another, in the same memory. */
   public static final class Writer {
-    private final GroupDictionary[] values;
-    private final GroupNames gathered = new GroupNames();
-    private final WireWriter codes = new WireWriter();
+    /** So many names stay in the cache while each of their fields takes its pass. */
+    private static final int BLOCK = 128;
+
+    private final ValueCoder[] coders;
+    private final int[] starts = new int[BLOCK];
+    private final long[] scratch = new long[BLOCK];
 
     public Writer(int fields) {
-      values = Stream.generate(GroupDictionary::new).limit(fields).toArray(GroupDictionary[]::new);
+      coders = Stream.generate(ValueCoder::new).limit(fields).toArray(ValueCoder[]::new);
     }
 
     public void write(GroupNames names, int[] numbers, WireWriter out) {
-      // Each field takes a pass, and scattered names would miss the cache in every one.
-      gathered.clear();
-      int[] starts = new int[numbers.length];
-      for (int i = 0; i < starts.length; i++) {
-        starts[i] = gathered.start(i);
-        gathered.add(names.buffer(), names.start(numbers[i]), names.length(numbers[i]));
+      for (int from = 0; from < numbers.length; from += BLOCK) {
+        int count = Math.min(BLOCK, numbers.length - from);
+        locate(names, numbers, from, count);
+        for (ValueCoder coder : coders) {
+          coder.addAll(names.buffer(), starts, count, scratch);
+        }
       }
-      for (GroupDictionary ofField : values) {
-        writeField(ofField, starts, out);
+      for (ValueCoder coder : coders) {
+        coder.drainTo(out);
       }
     }
 
-    /** Moves each start on to the next field. */
-    private void writeField(GroupDictionary distinct, int[] starts, WireWriter out) {
-      distinct.clear();
-      codes.cutTo(0);
-      byte[] buffer = gathered.buffer();
-      for (int i = 0; i < starts.length; i++) {
-        int length = Stratum.endOfValue(buffer, starts[i]) + 1 - starts[i];
-        int known = distinct.size();
-        int value = distinct.add(buffer, starts[i], length);
-        codes.number(value == known ? 0 : value + 1);
-        starts[i] += length;
+    /** It also loads the names, whose cache misses overlap in so short a loop. */
+    private void locate(GroupNames names, int[] numbers, int from, int count) {
+      byte[] buffer = names.buffer();
+      for (int i = 0; i < count; i++) {
+        starts[i] = names.start(numbers[from + i]);
+        scratch[i] = buffer[starts[i]] ^ buffer[starts[i] + GroupNames.PADDING - 1];
       }
-      out.bytes(distinct.names().buffer(), 0, distinct.names().start(distinct.size()));
-      out.number(codes.size()).append(codes);
     }
   }
 

@@ -9,6 +9,9 @@ import java.util.Optional;
 
 /** Sums of whole numbers that never overflow. Each takes eight bytes until one outgrows a long. */
 public final class SumColumn implements StateColumn {
+  /** Sums are gathered before they are written, so that their cache misses overlap. */
+  private static final int WRITTEN_AT_ONCE = 256;
+
   private long[] sums = {};
 
   /** How many times 2^64 must be added to each sum. Null until one has wrapped around. */
@@ -69,15 +72,26 @@ public final class SumColumn implements StateColumn {
 
   @Override
   public void write(int[] groups, int count, WireWriter out) {
+    long[] gathered = new long[Math.min(count, WRITTEN_AT_ONCE)];
+    for (int from = 0; from < count; from += gathered.length) {
+      out.numbers(gathered, gather(groups, from, count, gathered));
+    }
     boolean anyWrapped = false;
-    for (int i = 0; i < count; i++) {
-      out.number(sums[groups[i]]);
+    for (int i = 0; wraps != null && i < count; i++) {
       anyWrapped |= wrapsOf(groups[i]) != 0;
     }
     out.flag(anyWrapped);
     for (int i = 0; anyWrapped && i < count; i++) {
       out.number(wraps[groups[i]]);
     }
+  }
+
+  private int gather(int[] groups, int from, int to, long[] into) {
+    int count = Math.min(into.length, to - from);
+    for (int i = 0; i < count; i++) {
+      into[i] = sums[groups[from + i]];
+    }
+    return count;
   }
 
   /** A sum, rounded if it is over 2^53. */

@@ -1,5 +1,8 @@
 package dev.weir.core.job;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -14,6 +17,13 @@ import java.util.Arrays;
 public final class ShardChooser {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final int SHORT_TEXT = 2 * Long.BYTES;
+  private static final long HIGHS = 0x8080808080808080L;
+
+  /** By field, up to the last that is. */
   private final boolean[] isHashed;
   private final int shards;
 
@@ -28,31 +38,86 @@ public final class ShardChooser {
 
   public ShardChooser(CompiledJob compiled, int shards) {
     this.shards = compiled.shardFields().isEmpty() ? 1 : shards;
-    isHashed = new boolean[compiled.job().strata().size()];
-    compiled
-        .shardFields()
-        .forEach(field -> isHashed[compiled.job().strata().indexOf(field)] = true);
+    int[] hashed = compiled.shardFields().stream().mapToInt(compiled.job().strata()::indexOf).toArray();
+    isHashed = new boolean[Arrays.stream(hashed).max().orElse(-1) + 1];
+    Arrays.stream(hashed).forEach(field -> isHashed[field] = true);
   }
 
   public int shardOf(byte[] name, int start) {
+    return shards == 1 ? 0 : shardOfStream(0, putName(name, start, 0));
+  }
+
+  /**
+   * Replaces where each of a few hundred names begins with its shard. All are spelt before any is
+   * hashed, since a load must wait if it spans two recent stores.
+   */
+  public void shardsOf(byte[] names, int[] starts, int from, int to) {
     if (shards == 1) {
-      return 0;
+      Arrays.fill(starts, from, to, 0);
+      return;
     }
-    int length = 0;
+    for (int i = from, at = 0; i < to; i++) {
+      starts[i] = at = putName(names, starts[i], at);
+    }
+    for (int i = from, at = 0; i < to; i++) {
+      int end = starts[i];
+      starts[i] = shardOfStream(at, end);
+      at = end;
+    }
+  }
+
+  private int shardOfStream(int from, int to) {
+    long remainder = HASHER.hashBytesToLong(stream, from, to - from) % shards;
+    return (int) (remainder + (shards & (remainder >> 63))); // As floorMod, but with no branch.
+  }
+
+  private int putName(byte[] name, int start, int firstAt) {
+    int at = firstAt;
     int from = start;
     for (boolean wanted : isHashed) {
-      int end = Stratum.endOfValue(name, from);
-      if (wanted) {
-        length = put(name, from, end, length);
+      int length = wanted ? putIfShortAscii(name, from, at) : -1;
+      if (length >= 0) {
+        at += 2 * length + Integer.BYTES;
+      } else {
+        length = Stratum.endOfValue(name, from) - from;
+        at = wanted ? put(name, from, from + length, at) : at;
       }
-      from = end + 1;
+      from += length + 1;
     }
-    return Math.floorMod(HASHER.hashBytesToLong(stream, 0, length), shards);
+    return at;
+  }
+
+  /** Gives the length of such a value, with no branch on that, and otherwise -1. */
+  private int putIfShortAscii(byte[] name, int from, int at) {
+    if (from >= name.length - SHORT_TEXT) {
+      return -1;
+    }
+    long first = (long) WORD.get(name, from);
+    long second = (long) WORD.get(name, from + Long.BYTES);
+    int length = Long.numberOfTrailingZeros(first & HIGHS) >> 3;
+    length += (Long.numberOfTrailingZeros(second & HIGHS) >> 3) & -(length >> 3);
+    reserve(at + 2 * SHORT_TEXT + Long.BYTES);
+    WORD.set(stream, at, widen((int) first));
+    WORD.set(stream, at + Long.BYTES, widen((int) (first >>> Integer.SIZE)));
+    WORD.set(stream, at + 2 * Long.BYTES, widen((int) second));
+    WORD.set(stream, at + 3 * Long.BYTES, widen((int) (second >>> Integer.SIZE)));
+    WORD.set(stream, at + 2 * length, (long) length);
+    return name[from + length] == Stratum.END ? length : -1;
+  }
+
+  private static long widen(int fourBytes) {
+    long pairs = (fourBytes & 0xFFFFL) | (fourBytes & 0xFFFF0000L) << Character.SIZE;
+    return (pairs | pairs << Byte.SIZE) & 0x00FF00FF00FF00FFL;
+  }
+
+  private void reserve(int length) {
+    if (length > stream.length) {
+      stream = Arrays.copyOf(stream, 2 * length);
+    }
   }
 
   private int put(byte[] text, int from, int end, int start) {
-    int most = start + 2 * (end - from) + Integer.BYTES;
-    stream = most <= stream.length ? stream : Arrays.copyOf(stream, 2 * most);
+    reserve(start + 2 * (end - from) + Integer.BYTES);
     int at = start;
     int next = from;
     while (next < end && text[next] >= 0) {

@@ -18,7 +18,7 @@ public final class Stratum implements Comparable<Stratum> {
   /** Holds the events for which a table had no room. They might belong to any group. */
   public static final Stratum OVERFLOW = new Stratum(new byte[] {(byte) 0xFE});
 
-  private static final byte END = (byte) 0xFF;
+  static final byte END = (byte) 0xFF;
   private static final int SHORT_TEXT = 2 * Long.BYTES;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

@@ -165,33 +165,47 @@ public final class PlainSums implements GroupColumn {
     for (ExtremeColumn column : extremes) {
       column.write(strata, strata.length, out);
     }
-    writeHomes(strata, out);
+    // Most strata have one event, which is at home and is their largest.
+    int[] repeated = withSeveralEvents(strata);
+    long[] gathered = new long[strata.length];
+    writeHomes(strata, gathered, out);
+    writeEventsAtHome(repeated, gathered, out);
     for (ExtremeColumn column : largest) {
       if (column != null) {
-        writeLargest(column, strata, out);
+        writeLargest(column, repeated, gathered, out);
       }
     }
   }
 
-  // Most strata have one event, which is at home and is their largest.
-
-  private void writeHomes(int[] strata, WireWriter out) {
+  private int[] withSeveralEvents(int[] strata) {
+    int[] found = new int[strata.length];
+    int count = 0;
     for (int stratum : strata) {
-      out.number(homes[stratum]);
+      found[count] = stratum;
+      count += (int) (Double.doubleToRawLongBits(1 - events(stratum)) >>> 63);
     }
-    for (int stratum : strata) {
-      if (events(stratum) > 1) {
-        out.number(eventsAtHome[stratum]);
-      }
-    }
+    return Arrays.copyOf(found, count);
   }
 
-  private void writeLargest(ExtremeColumn column, int[] strata, WireWriter out) {
-    for (int stratum : strata) {
-      if (events(stratum) > 1) {
-        out.number(column.units(stratum));
-      }
+  private void writeHomes(int[] strata, long[] gathered, WireWriter out) {
+    for (int i = 0; i < strata.length; i++) {
+      gathered[i] = homes[strata[i]];
     }
+    out.numbers(gathered, strata.length);
+  }
+
+  private void writeEventsAtHome(int[] strata, long[] gathered, WireWriter out) {
+    for (int i = 0; i < strata.length; i++) {
+      gathered[i] = eventsAtHome[strata[i]];
+    }
+    out.numbers(gathered, strata.length);
+  }
+
+  private static void writeLargest(ExtremeColumn column, int[] strata, long[] gathered, WireWriter out) {
+    for (int i = 0; i < strata.length; i++) {
+      gathered[i] = column.units(strata[i]);
+    }
+    out.numbers(gathered, strata.length);
   }
 
   /** Reads so many strata as {@link #write} wrote them, and numbers them from 0. */

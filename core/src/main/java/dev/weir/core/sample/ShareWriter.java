@@ -42,6 +42,9 @@ final class ShareWriter {
       blocks.reserve(strata.names.size());
     }
     int[] shardOfPlain = new int[strata.names.size()];
+    for (int from = 1; from < shardOfPlain.length; from += EventBlock.MOST_EVENTS) {
+      findShards(from, Math.min(shardOfPlain.length, from + EventBlock.MOST_EVENTS), shardOfPlain);
+    }
     shardOfPlain[StratumTable.UNKNOWN] = NO_SHARD;
     List<List<StratumCell>> cells = cellsByShard(shardOfPlain);
     int[][] plain = plainByShard(shardOfPlain);
@@ -62,6 +65,13 @@ final class ShareWriter {
       shares.add(new Partial.Share(invalid.ofShard(shard), count, out));
     }
     return shares;
+  }
+
+  private void findShards(int from, int to, int[] shardOf) {
+    for (int stratum = from; stratum < to; stratum++) {
+      shardOf[stratum] = strata.names.start(stratum);
+    }
+    chooser.shardsOf(strata.names.buffer(), shardOf, from, to);
   }
 
   /** Leaves each stratum's events all in its cell or all in its plain sums, and marks which. */
@@ -87,11 +97,9 @@ final class ShareWriter {
   }
 
   private int[][] plainByShard(int[] shardOfPlain) {
-    GroupNames names = strata.names;
     int[] counts = new int[shards];
     for (int stratum = 0; stratum < shardOfPlain.length; stratum++) {
       if (shardOfPlain[stratum] != NO_SHARD) {
-        shardOfPlain[stratum] = chooser.shardOf(names.buffer(), names.start(stratum));
         counts[shardOfPlain[stratum]]++;
       }
     }

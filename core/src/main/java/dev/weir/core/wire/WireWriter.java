@@ -1,5 +1,8 @@
 package dev.weir.core.wire;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -14,6 +17,9 @@ public final class WireWriter {
 
   /** No double has this value, so it can say that a double follows. */
   static final long REAL_FOLLOWS = Long.MAX_VALUE - 1;
+
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes;
   private int size;
@@ -36,6 +42,27 @@ public final class WireWriter {
       rest >>>= 7;
     }
     bytes[size++] = (byte) rest;
+    return this;
+  }
+
+  /** A {@link #number} for each of the first values, with no branch on lengths up to four bytes. */
+  public WireWriter numbers(long[] values, int count) {
+    reserve(10 * count);
+    int at = size;
+    for (int i = 0; i < count; i++) {
+      if (values[i] >>> 28 == 0) {
+        int value = (int) values[i];
+        int halves = (value & 0x3FFF) | (value & 0xFFFC000) << 2;
+        int sevens = (halves & 0x007F007F) | (halves & 0x3F803F80) << 1;
+        int more = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(sevens | 1)) >> 3;
+        INT.set(bytes, at, sevens | (0x808080 & ((1 << (Byte.SIZE * more)) - 1)));
+        at += more + 1;
+      } else {
+        size = at;
+        at = number(values[i]).size;
+      }
+    }
+    size = at;
     return this;
   }
 
