@@ -102,7 +102,8 @@ final class ShapeMatcher {
       stepsInTable = graph.steps();
       fitsTable = table.copy(graph);
     }
-    if (count < FEWEST_FOR_TABLE || !fitsTable || ends[count - 1] > buffer.length - ByteLanes.LANES) {
+    int furthest = Math.min(ShapeTable.FURTHEST, buffer.length - ByteLanes.LANES);
+    if (count < FEWEST_FOR_TABLE || !fitsTable || ends[count - 1] > furthest) {
       for (int i = 0; i < count; i++) {
         keep(i, matches(buffer, starts[i], ends[i]));
       }
@@ -110,7 +111,7 @@ final class ShapeMatcher {
     }
     events += count;
     boolean isTimed = watch.begin(count);
-    table.follow(buffer, starts, count, ends[count - 1]);
+    table.follow(buffer, starts, count);
     if (isTimed) {
       watch.end(ends[count - 1] - starts[0]);
     }

@@ -1,5 +1,6 @@
 package dev.weir.query.json;
 
+import dev.weir.core.aggregate.FlatArrays;
 import static dev.weir.core.job.EventColumns.MOST_ROWS;
 import static dev.weir.query.json.ByteLanes.LANES;
 
@@ -15,43 +16,51 @@ import java.util.List;
  * {@code journal/large-load-scan.md} has the measurements.
  */
 final class ShapeTable {
+  /** No event may end beyond this. */
+  static final int FURTHEST = 1 << 23;
+
   // An event's state is one long. From the lowest bits up, it has its position in the buffer; the
   // event; the column in which the state is to be noted; how far back that member's value began;
-  // the next step; and whether it goes on. A move sets the last four and adds to the position.
-  private static final int EVENT = 32;
-  private static final int COLUMN = 40;
-  private static final int BACK = 46;
-  private static final int STEP = 53;
-  private static final int GOES_ON = 63;
+  // and where the next step's rules are. A move sets the last three and adds to the position.
+  private static final int EVENT = 24;
+  private static final int COLUMN = 32;
+  private static final int BACK = 38;
+  private static final int RULES = 45;
   private static final long POSITION_AND_EVENT = (1L << COLUMN) - 1;
 
-  // The columns: one that nobody reads, one for where events stopped, and one for each member.
-  private static final int UNREAD = 0;
-  private static final int STOPPED = 1;
-  private static final int FIRST_MEMBER = 2;
+  // The columns: the list of events that are going, one that nobody reads, one for where events
+  // stopped, and one for each member.
+  private static final int UNREAD = 1;
+  private static final int STOPPED = 2;
+  private static final int FIRST_MEMBER = 3;
 
-  private static final int MOST_STEPS = 1 << (GOES_ON - STEP);
+  private static final int MOST_STEPS = 1024;
   private static final int MOST_MEMBERS = (1 << (BACK - COLUMN)) - FIRST_MEMBER;
 
   /** An event that is cut short can run on through those after it, and this limits the waste. */
   private static final int MOST_ROUNDS = 512;
 
-  private static final long ABSENT = Integer.toUnsignedLong(ValidatingJsonScanner.ABSENT);
+  private static final long ABSENT = (long) -ValidatingJsonScanner.ABSENT << BACK;
 
   private final int members;
-  private final long[] going = new long[MOST_ROWS];
-  private final long[] noted;
+
+  /** Where the first step is, after the columns. */
+  private final int first;
+
   private final List<ShapeStep> steps = new ArrayList<>();
   private final IdentityHashMap<ShapeStep, Integer> numbers = new IdentityHashMap<>();
   private ShapeStep[] byNumber = {};
   private byte[] rules = {};
 
-  /** By step, and then by the number of lanes that matched. */
-  private long[] moves = {};
+  /**
+   * The columns, and then each step's move for each number of lanes that may match, at the index of
+   * its rules. They share an array and an index because the loop is short of registers.
+   */
+  private long[] words = {};
 
   ShapeTable(int members) {
     this.members = members;
-    noted = new long[(FIRST_MEMBER + Math.min(members, MOST_MEMBERS)) * MOST_ROWS];
+    first = (FIRST_MEMBER + members) * MOST_ROWS;
   }
 
   /** Becomes a copy of a graph, and says whether there was room for it. */
@@ -68,15 +77,21 @@ final class ShapeTable {
       return false;
     }
     byNumber = steps.toArray(ShapeStep[]::new);
-    rules = new byte[byNumber.length * ShapeStep.RULE_BYTES];
-    moves = new long[byNumber.length * (LANES + 1)];
+    if (rules.length < indexOf(byNumber.length)) {
+      words = FlatArrays.reserve(words, indexOf(byNumber.length));
+      rules = new byte[words.length];
+    }
     for (int i = 0; i < byNumber.length; i++) {
-      byNumber[i].copyRules(rules, i * ShapeStep.RULE_BYTES);
+      byNumber[i].copyRules(rules, indexOf(i));
       for (int lanes = 0; lanes <= LANES; lanes++) {
-        moves[i * (LANES + 1) + lanes] = move(byNumber[i], lanes, graph.end);
+        words[indexOf(i) + lanes] = move(byNumber[i], lanes, graph.end);
       }
     }
     return true;
+  }
+
+  private int indexOf(int step) {
+    return first + step * ShapeStep.RULE_BYTES;
   }
 
   private void number(ShapeStep step) {
@@ -87,55 +102,71 @@ final class ShapeTable {
 
   private long move(ShapeStep step, int lanes, ShapeStep end) {
     if (lanes < step.least) {
-      return step.alternative == null ? stopAt(step) : goTo(step.alternative, UNREAD);
+      return step.alternative == null ? goTo(step, STOPPED) : goTo(step.alternative, UNREAD);
     } else if (step.isBlank()) {
-      return stopAt(step);
+      return goTo(step, STOPPED);
     }
     ShapeStep next = step.after(lanes);
     if (step.member == ShapeStep.NO_MEMBER) {
-      return lanes | (next == end ? stopAt(end) : goTo(next, UNREAD));
+      return lanes | goTo(next, next == end ? STOPPED : UNREAD);
     }
     return lanes | goTo(next, FIRST_MEMBER + step.member) | (long) (lanes - step.memberLane) << BACK;
   }
 
   private long goTo(ShapeStep step, long column) {
-    return 1L << GOES_ON | numbers.get(step).longValue() << STEP | column << COLUMN;
+    return (long) indexOf(numbers.get(step)) << RULES | column << COLUMN;
   }
 
-  private long stopAt(ShapeStep step) {
-    return goTo(step, STOPPED) & ~(1L << GOES_ON);
-  }
-
-  /** Takes events from their starts until they stop, or pass a limit that has a vector after it. */
-  void follow(byte[] buffer, int[] starts, int count, int limit) {
+  /** Takes events from their starts until they stop. */
+  void follow(byte[] buffer, int[] starts, int count) {
     for (int member = 0; member < members; member++) {
       int column = (FIRST_MEMBER + member) * MOST_ROWS;
-      Arrays.fill(noted, column, column + count, ABSENT);
+      Arrays.fill(words, column, column + count, ABSENT);
     }
     for (int i = 0; i < count; i++) {
-      // One that is given up has stopped at its start.
-      noted[STOPPED * MOST_ROWS + i] = going[i] = (long) i << EVENT | starts[i];
+      words[i] = (long) first << RULES | (long) i << EVENT | starts[i];
     }
-    for (int round = 0, left = count; left > 0 && round < MOST_ROUNDS; round++) {
-      left = stepAll(buffer, left, limit);
+    // One that is given up has stopped at its start.
+    System.arraycopy(words, 0, words, STOPPED * MOST_ROWS, count);
+    try {
+      for (int round = 0, left = count; left > 0 && round < MOST_ROUNDS; round++) {
+        stepAll(words, rules, buffer, left);
+        // An event that has stopped stays where it is, so the list need not shrink every round.
+        left = goesOn(words[0]) == 1 ? left : dropStopped(left);
+      }
+    } catch (IndexOutOfBoundsException ranOffTheBuffer) {
+      // The events that were going are given up. A test of its own would slow every step.
     }
   }
 
-  /** Says how many of the events go on. */
-  private int stepAll(byte[] buffer, int count, int limit) {
+  private static void stepAll(long[] words, byte[] rules, byte[] buffer, int count) {
+    for (int i = 0; i < count; i++) {
+      long state = words[i];
+      int step = (int) (state >>> RULES);
+      int lanes = ShapeStep.matchingLanes(rules, step, buffer, position(state));
+      state = (state & POSITION_AND_EVENT) + words[step + lanes];
+      words[i] = state;
+      words[bits(state, EVENT, BACK)] = state;
+    }
+  }
+
+  private int dropStopped(int count) {
     int left = 0;
     for (int i = 0; i < count; i++) {
-      long state = going[i];
-      if ((int) state <= limit) {
-        int step = bits(state, STEP, GOES_ON);
-        int lanes = ShapeStep.matchingLanes(rules, step * ShapeStep.RULE_BYTES, buffer, (int) state);
-        state = (state & POSITION_AND_EVENT) + moves[step * (LANES + 1) + lanes];
-        noted[bits(state, EVENT, BACK)] = state;
-        going[left] = state;
-        left += (int) (state >>> GOES_ON);
-      }
+      long state = words[i];
+      words[left] = state;
+      left += goesOn(state);
     }
     return left;
+  }
+
+  /** 1 or 0, with no branch. */
+  private static int goesOn(long state) {
+    return -(bits(state, COLUMN, BACK) ^ STOPPED) >>> 31;
+  }
+
+  private static int position(long state) {
+    return bits(state, 0, EVENT);
   }
 
   private static int bits(long state, int from, int to) {
@@ -144,16 +175,17 @@ final class ShapeTable {
 
   /** The step that an event would have to take next. */
   ShapeStep stoppedBefore(int event) {
-    return byNumber[bits(noted[STOPPED * MOST_ROWS + event], STEP, GOES_ON)];
+    int index = (int) (words[STOPPED * MOST_ROWS + event] >>> RULES);
+    return byNumber[(index - first) / ShapeStep.RULE_BYTES];
   }
 
   int stoppedAt(int event) {
-    return (int) noted[STOPPED * MOST_ROWS + event];
+    return position(words[STOPPED * MOST_ROWS + event]);
   }
 
   /** Where the last value of a member that an event passed begins, or ABSENT. */
   int valueStart(int member, int event) {
-    long state = noted[(FIRST_MEMBER + member) * MOST_ROWS + event];
-    return (int) state - bits(state, BACK, STEP);
+    long state = words[(FIRST_MEMBER + member) * MOST_ROWS + event];
+    return position(state) - bits(state, BACK, RULES);
   }
 }

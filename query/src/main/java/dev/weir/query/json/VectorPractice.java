@@ -38,10 +38,11 @@ final class VectorPractice {
 
   private static final ShapeMatcher SHAPES = new ShapeMatcher(MEMBERS);
 
-  // The last of a block is cut short, which stops all the others too.
-  private static final int[] BLOCK_STARTS = IntStream.range(0, RUNS).map(i -> START).toArray();
+  // One of a block stops at once, and the last is cut short.
+  private static final int[] BLOCK_STARTS =
+      IntStream.range(0, RUNS).map(i -> i == 0 ? START + 1 : START).toArray();
   private static final int[] BLOCK_ENDS =
-      IntStream.range(0, RUNS).map(i -> i < RUNS - 1 ? END : END - Long.SIZE).toArray();
+      IntStream.range(0, RUNS).map(i -> i < RUNS - 1 ? END : END - 1).toArray();
 
   static {
     SHAPES.learn(BUFFER, START, END);
