@@ -205,6 +205,7 @@ public final class CursorGroup {
 
   boolean decodesAllOf(PartitionCursor cursor) {
     return decodesAll()
+        || !scanners.throughput.gainsBySampling()
         || cursor.timeShare.isLight
         || partials.isMinor(cursor.timeShare.source)
         || !scanners.gainsByShedding(cursor.timeShare.source);
@@ -460,7 +461,7 @@ public final class CursorGroup {
 
   /** Whether reservoirs should be resized, which can be done only by beginning a new partial. */
   private boolean wantsNewReservoirs() {
-    return !decodesAll() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
+    return !decodesAll() && scanners.throughput.gainsBySampling() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
   }
 
   private boolean isClosing(long nowMs) {

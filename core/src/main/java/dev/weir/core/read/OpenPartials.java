@@ -316,6 +316,8 @@ final class OpenPartials {
         outputs.add(scanners.sizeLimit.finish(scanner(windowMs), header));
         scanners.throughput.countPartial(
             window.scanner.eventsRead(), window.scanner.eventsDecodedPlainly());
+        scanners.throughput.countUnkeyed(
+            window.scanner.eventsRead(), window.scanner.eventsDecodedForNames());
         window.spans.clear();
         scanners.strata = Math.max(window.scanner.strata(), scanners.strata / 2);
         if (stays) { // Its reservoirs carry on into the next partial.

@@ -35,6 +35,12 @@ final class ThroughputEstimator {
   /** A tail is long if strata too small to sample have this share of the events. */
   private static final double LONG_TAIL = 0.15;
 
+  /**
+   * Peeks and draws cost more than they save unless this share of the events could be shed unread.
+   * See {@code journal/large-load-scan.md}.
+   */
+  private static final double WORTH_SAMPLING = 1 / 3.0;
+
   /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
@@ -76,6 +82,7 @@ final class ThroughputEstimator {
   private double decodeScans = USUAL_DECODE_SCANS;
   private double idleMs;
   private double plainShare;
+  private double unkeyedShare;
 
   // In the present tick.
   private long events;
@@ -103,9 +110,22 @@ final class ThroughputEstimator {
 
   /** Notes how many of a finished partial's events were in strata too small to sample. */
   void countPartial(long eventsRead, long decodedPlainly) {
+    plainShare = movedTowards(plainShare, decodedPlainly, eventsRead);
+  }
+
+  /** The same for those that were decoded to find their strata. */
+  void countUnkeyed(long eventsRead, long decodedForNames) {
+    unkeyedShare = movedTowards(unkeyedShare, decodedForNames, eventsRead);
+  }
+
+  private static double movedTowards(double share, long some, long eventsRead) {
     double weight = (double) eventsRead / ((double) eventsRead + TELLING_EVENTS);
-    plainShare +=
-        weight * ((double) decodedPlainly / (double) Math.max(1, eventsRead) - plainShare);
+    return share + weight * ((double) some / (double) Math.max(1, eventsRead) - share);
+  }
+
+  /** False if decoding a sample of its events would be no faster than decoding them all. */
+  boolean gainsBySampling() {
+    return (1 - plainShare) * (1 - unkeyedShare) >= WORTH_SAMPLING;
   }
 
   /** Whether many events are decoded whatever the reservoirs' thresholds. */
@@ -213,7 +233,7 @@ final class ThroughputEstimator {
 
   private double speedAt(double shareDecoded, Mean eventMs, Mean decodedInThose) {
     double scanMs = eventMs.value / (1 + decodeScans * decodedInThose.value);
-    return 1 / (scanMs * (1 + decodeScans * shareDecoded));
+    return 1 / (scanMs * (1 + decodeScans * (gainsBySampling() ? shareDecoded : 1)));
   }
 
   /** How long in all the reader has waited for input. */

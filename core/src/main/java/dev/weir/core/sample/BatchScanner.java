@@ -162,7 +162,7 @@ public final class BatchScanner {
     schemas.clear();
     rows.reset();
     Arrays.stream(sampler.sketches).forEach(SketchRecorder::clear);
-    eventsRead = sampler.decoded = sampler.decodedPlainly = 0;
+    eventsRead = sampler.decoded = sampler.decodedPlainly = sampler.ahead.decodedForNames = 0;
     sampler.invalid.clear();
     block = 0;
     sampledAny = false;
@@ -297,6 +297,11 @@ public final class BatchScanner {
   /** Those of them that are in strata too small to sample. */
   public long eventsDecodedPlainly() {
     return sampler.decodedPlainly;
+  }
+
+  /** The events read that had to be decoded to find their strata, whether or not they were shed. */
+  public long eventsDecodedForNames() {
+    return sampler.ahead.decodedForNames;
   }
 
   public int strata() {

@@ -29,6 +29,9 @@ final class BlockLookAhead {
   /** Whether the sizes and ranks are set. */
   boolean hasPeeked;
 
+  /** Counts the events that have no key, and so cost a decode even if they are then shed. */
+  long decodedForNames;
+
   private final Decoder decoder;
   private final ThresholdCache gates;
   private final StratumTable strata;
@@ -59,6 +62,7 @@ final class BlockLookAhead {
       // An event with no key has to be decoded to find its stratum.
       int[] indexes = decodesAll ? EVERY_INDEX : found.unkeyed;
       decoded.decode(buffer, block, indexes, decodesAll ? count : found.unkeyedCount);
+      decodedForNames += found.unkeyedCount;
     }
     found.find(buffer, decoded);
     hasPeeked = !decodesAll && peek(buffer, count, decodeStream, at.offset());

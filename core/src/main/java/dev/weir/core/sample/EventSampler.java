@@ -17,7 +17,7 @@ final class EventSampler {
   private final Decoder decoder;
   private final ThresholdCache gates;
   private final StratumTable strata;
-  private final BlockLookAhead ahead;
+  final BlockLookAhead ahead;
   private final PendingPlainEvents pending;
   private final BreakdownRowSampler rows;
   private final MinMaxRecorder extremes;

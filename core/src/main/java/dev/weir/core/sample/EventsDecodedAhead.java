@@ -60,10 +60,6 @@ final class EventsDecodedAhead {
     rows += count;
   }
 
-  boolean isEmpty() {
-    return rows == 0;
-  }
-
   /** The row of one of the block's events, or {@link #NO_ROW}. */
   int rowOf(int index) {
     return rows > 0 ? rowOfEvent[index] : NO_ROW;
