@@ -93,14 +93,12 @@ final class BlockStrata {
     }
   }
 
-  /** Keys and names share a table, in which only a name may end as names do. */
   private void packKeys(byte[] buffer) {
     for (int each = 0; each < keyedCount; each++) {
       int i = keyed[each];
       int start = block.keyStarts[i];
       int length = block.keyLengths[i];
-      boolean fits = length <= PackedKeys.LONGEST && buffer[start + length - 1] != GroupNames.END;
-      places[i] = fits ? packed.add(buffer, start, length) : NOWHERE;
+      places[i] = table.mayBeKey(buffer, start, length) ? packed.add(buffer, start, length) : NOWHERE;
     }
   }
 

@@ -37,9 +37,9 @@ final class KeyIndex {
 
   /** The number of one of some other keys, or {@link #ABSENT}. */
   int find(PackedKeys others, int place) {
-    long signature = others.signature(place);
-    for (int slot = firstSlot(signature); slots[slot] != 0; slot = nextSlot(slot)) {
-      int own = slots[slot] ^ tag(signature);
+    int hash = others.hash(place);
+    for (int slot = firstSlot(hash); slots[slot] != 0; slot = nextSlot(slot)) {
+      int own = slots[slot] ^ tag(hash);
       if ((own & ~placeBits) == 0 && keys.difference(own, others, place) == 0) {
         return keys.number(own);
       }
@@ -53,11 +53,11 @@ final class KeyIndex {
    */
   void findAll(PackedKeys others, int[] places, int count, int[] numbers) {
     for (int i = 0; i < count; i++) {
-      held[i] = slots[firstSlot(others.signature(places[i]))];
+      held[i] = slots[firstSlot(others.hash(places[i]))];
     }
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      int own = held[i] ^ tag(others.signature(places[i]));
+      int own = held[i] ^ tag(others.hash(places[i]));
       numbers[i] = own & allOnesIfZero(own & ~placeBits);
       sum += keys.touch(numbers[i]);
     }
@@ -107,24 +107,24 @@ final class KeyIndex {
   }
 
   private void insert(int place) {
-    long signature = keys.signature(place);
-    int slot = firstSlot(signature);
+    int hash = keys.hash(place);
+    int slot = firstSlot(hash);
     while (slots[slot] != 0) {
       slot = nextSlot(slot);
     }
-    slots[slot] = tag(signature) | place;
+    slots[slot] = tag(hash) | place;
   }
 
-  private int firstSlot(long signature) {
-    return (int) (signature >>> PackedKeys.LENGTH_BITS) & (slots.length - 1);
+  private int firstSlot(int hash) {
+    return hash & (slots.length - 1);
   }
 
   private int nextSlot(int slot) {
     return (slot + 1) & (slots.length - 1);
   }
 
-  private int tag(long signature) {
-    return (int) (signature >>> Integer.SIZE) & ~placeBits;
+  private int tag(int hash) {
+    return hash & ~placeBits;
   }
 
   /** A new index of the keys whose numbers are wanted, numbered afresh in the same order. */

@@ -8,15 +8,12 @@ import java.nio.ByteOrder;
 
 /**
  * Keys end to end as whole words, so that each is read and hashed once, however many tables it is
- * then looked for in. A key is known by its <i>place</i>. There it has a signature, which is its
+ * then looked for in. A key is known by its <i>place</i>. There it has its
  * hash and length; a number for its owner; and its bytes, padded with zeros to four words or more.
  */
 final class PackedKeys {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  static final int LENGTH_BITS = 12;
-  static final int LONGEST = (1 << LENGTH_BITS) - 1;
 
   private static final int NUMBER = 1;
   private static final int HEAD = 2;
@@ -64,7 +61,7 @@ final class PackedKeys {
   }
 
   /**
-   * Appends a key of up to {@link #LONGEST} bytes, with a {@linkplain Decoder#PADDING decoder's
+   * Appends a key that is followed by a {@linkplain Decoder#PADDING decoder's
    * padding}, and gives its place. A short key takes no branch on its length.
    */
   int add(byte[] buffer, int start, int length) {
@@ -86,7 +83,7 @@ final class PackedKeys {
       into[place + HEAD + (at >> 3)] = word;
       hash = mix(hash, word);
     }
-    into[place] = mix(hash, length) << LENGTH_BITS | length;
+    into[place] = mix(hash, length) << Integer.SIZE | length;
     return place;
   }
 
@@ -150,12 +147,12 @@ final class PackedKeys {
     return words[place] + words[place + TAIL - 1];
   }
 
-  long signature(int place) {
-    return words[place];
+  int hash(int place) {
+    return (int) (words[place] >>> Integer.SIZE);
   }
 
   int length(int place) {
-    return (int) words[place] & LONGEST;
+    return (int) words[place];
   }
 
   int number(int place) {

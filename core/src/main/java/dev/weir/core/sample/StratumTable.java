@@ -135,6 +135,11 @@ final class StratumTable {
     return index.find(keys, place);
   }
 
+  /** False for a key that can never have a stratum of its own, and must not be looked for. */
+  boolean mayBeKey(byte[] buffer, int start, int length) {
+    return length - MOST_KEY_PADDING <= name.length && buffer[start + length - 1] != GroupNames.END;
+  }
+
   private int spell(Event event) {
     return Stratum.spell(stratumFields, event, name, name.length - Decoder.PADDING);
   }

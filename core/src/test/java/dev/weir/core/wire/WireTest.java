@@ -35,6 +35,18 @@ class WireTest {
   }
 
   @Test
+  void aBlockOfNumbersIsWrittenAsEachWouldBe() {
+    long[] values = new long[2 * Long.SIZE + 1];
+    WireWriter singly = new WireWriter();
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (1L << (i / 2)) - i % 2;
+      singly.number(values[i]);
+    }
+    assertThat(new WireWriter().numbers(values, values.length).toBytes())
+        .isEqualTo(singly.toBytes());
+  }
+
+  @Test
   void anyFlippedBitBreaksTheSeal() {
     byte[] sealed = new WireWriter().text("a message").number(42).seal();
     for (int bit = 0; bit < 8 * sealed.length; bit++) {

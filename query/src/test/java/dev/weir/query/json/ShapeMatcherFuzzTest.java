@@ -1,5 +1,8 @@
 package dev.weir.query.json;
 
+import java.util.stream.IntStream;
+import dev.weir.core.job.EventColumns;
+import dev.weir.core.job.Event;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -54,6 +57,60 @@ class ShapeMatcherFuzzTest {
         }
       }
     }
+  }
+
+  /** Events lie end to end, so one that is cut short runs on into the next. */
+  @ParameterizedTest(name = "job {index}")
+  @MethodSource("dev.weir.query.json.VectorJsonFuzzTest#jobs")
+  void aRowOfABlockIsValidOnlyIfItsEventIsAndHasTheSameFields(Job job) {
+    JsonEventReader scalar = new JsonEventReader(job);
+    EventColumns rows = new EventColumns(job.fields());
+    Event expected = new Event(job.fields().size());
+    Event found = new Event(job.fields().size());
+    int valid = 0;
+    int validRows = 0;
+    for (int family = 0; family < 2 * FAMILIES; family++) {
+      JsonEventReader vector = new JsonEventReader(job);
+      List<String> events = family();
+      byte[] buffer = amidOthers(String.join("", events));
+      int[] lengths = events.stream().mapToInt(String::length).toArray();
+      int[] starts = new int[EVENTS];
+      for (int i = 1; i < EVENTS; i++) {
+        starts[i] = starts[i - 1] + lengths[i - 1];
+      }
+      VectorLoop.SHAPES.setFast(true);
+      for (int i = 0; i < EVENTS; i += 1 + random.nextInt(3)) {
+        vector.decode(buffer, starts[i], lengths[i], found);
+      }
+      rows.begin(buffer);
+      vector.decodeByShapes(buffer, starts, lengths, EVENTS, rows, 7);
+      VectorLoop.SHAPES.setFast(false);
+      for (int i = 0; i < EVENTS; i++) {
+        String problem = scalar.decode(buffer, starts[i], lengths[i], expected);
+        valid += problem == null ? 1 : 0;
+        if (rows.isValid(7 + i)) {
+          validRows++;
+          assertThat(problem).as("%s", events.get(i)).isNull();
+          rows.copyTo(7 + i, found);
+          for (int field = 0; field < job.fields().size(); field++) {
+            assertThat(found.text(field)).as("%s", events.get(i)).isEqualTo(expected.text(field));
+          }
+        }
+      }
+    }
+    assertThat(validRows).isGreaterThan(Math.max(FAMILIES, valid / 2));
+  }
+
+  @Test
+  void anEventThatRunsOffItsBufferCostsTheOthersOfItsBlockNothing() {
+    String whole = "{\"a\":\"" + "x".repeat(900) + "\"}";
+    byte[] buffer = (whole.repeat(4) + whole.substring(0, 200)).getBytes(ISO_8859_1);
+    int[] starts = IntStream.range(0, 5).map(i -> i * whole.length()).toArray();
+    int[] ends = {starts[1], starts[2], starts[3], starts[4], starts[4] + 10};
+    ShapeMatcher matcher = new ShapeMatcher(List.of());
+    matcher.learn(buffer, 0, whole.length());
+    matcher.matchAll(buffer, starts, ends, starts.length);
+    assertThat(IntStream.range(0, 5).filter(matcher::hasMatched)).containsExactly(0, 1, 2, 3);
   }
 
   /** Random damage uses few of the 256 bytes, and a lane's rule is a trick on their bits. */
