@@ -1,13 +1,13 @@
 package dev.weir.core.job;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
@@ -25,6 +25,7 @@ public final class ShardChooser {
 
   /** By field, up to the last that is. */
   private final boolean[] isHashed;
+
   private final int shards;
 
   /** The values as hash4j streams strings: their UTF-16 units, and then how many there were. */
@@ -38,7 +39,8 @@ public final class ShardChooser {
 
   public ShardChooser(CompiledJob compiled, int shards) {
     this.shards = compiled.shardFields().isEmpty() ? 1 : shards;
-    int[] hashed = compiled.shardFields().stream().mapToInt(compiled.job().strata()::indexOf).toArray();
+    int[] hashed =
+        compiled.shardFields().stream().mapToInt(compiled.job().strata()::indexOf).toArray();
     isHashed = new boolean[Arrays.stream(hashed).max().orElse(-1) + 1];
     Arrays.stream(hashed).forEach(field -> isHashed[field] = true);
   }

@@ -63,8 +63,7 @@ public final class Stratum implements Comparable<Stratum> {
     return at;
   }
 
-  static int append(
-      byte[] text, int start, int length, byte[] into, int at, int mostBytes) {
+  static int append(byte[] text, int start, int length, byte[] into, int at, int mostBytes) {
     if (length >= mostBytes - at) {
       return -1;
     }

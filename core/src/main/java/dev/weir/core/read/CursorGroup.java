@@ -461,7 +461,9 @@ public final class CursorGroup {
 
   /** Whether reservoirs should be resized, which can be done only by beginning a new partial. */
   private boolean wantsNewReservoirs() {
-    return !decodesAll() && scanners.throughput.gainsBySampling() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
+    return !decodesAll()
+        && scanners.throughput.gainsBySampling()
+        && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
   }
 
   private boolean isClosing(long nowMs) {

@@ -1,17 +1,18 @@
 package dev.weir.core.sample;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import static dev.weir.core.sample.EventBlock.MOST_EVENTS;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Does for a whole block of events what changes no state: it finds their strata, peeks at their
- * sizes, and decodes those that will probably be decoded, or tells the decoder of them. Each is a short loop, so cache
- * misses overlap and vectors are full. The {@link EventSampler} then decides one event at a time,
- * and so no result depends on where blocks begin. {@code journal/block-scan.md} has the gains.
+ * sizes, and decodes those that will probably be decoded, or tells the decoder of them. Each is a
+ * short loop, so cache misses overlap and vectors are full. The {@link EventSampler} then decides
+ * one event at a time, and so no result depends on where blocks begin. {@code
+ * journal/block-scan.md} has the gains.
  */
 final class BlockLookAhead {
   private static final byte[] NO_BYTES = {};
@@ -67,7 +68,8 @@ final class BlockLookAhead {
     found.find(buffer, decoded);
     hasPeeked = !decodesAll && peek(buffer, count, decodeStream, at.offset());
     if (decodesAhead) {
-      decoded.decode(buffer, block, listedIndexes, decodesAll ? 0 : listUnshed(found.keyed, found.keyedCount));
+      decoded.decode(
+          buffer, block, listedIndexes, decodesAll ? 0 : listUnshed(found.keyed, found.keyedCount));
       decoder.expect(buffer, listedStarts, listedLengths, 0);
     } else if (decodesAll || peeksByDecoding) {
       decoder.expect(buffer, block.valueStarts, block.valueLengths, count);

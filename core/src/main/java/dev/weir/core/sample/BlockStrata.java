@@ -3,7 +3,6 @@ package dev.weir.core.sample;
 import static dev.weir.core.sample.EventBlock.MOST_EVENTS;
 import static dev.weir.core.sample.StratumTable.UNKNOWN;
 
-import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 
@@ -98,7 +97,8 @@ final class BlockStrata {
       int i = keyed[each];
       int start = block.keyStarts[i];
       int length = block.keyLengths[i];
-      places[i] = table.mayBeKey(buffer, start, length) ? packed.add(buffer, start, length) : NOWHERE;
+      places[i] =
+          table.mayBeKey(buffer, start, length) ? packed.add(buffer, start, length) : NOWHERE;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.core.sample;
 
 import dev.weir.core.job.EventColumns;
+
 /**
  * Where the keys and values of some events with consecutive offsets lie in one buffer, as columns.
  * One thread owns an instance, and fills it again and again.

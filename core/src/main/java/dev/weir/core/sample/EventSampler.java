@@ -144,8 +144,7 @@ final class EventSampler {
       int number = moveTo(at, i);
       if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) {
         decodeOne(at, number);
-      } else if (ahead.hasPeeked
-          && ahead.soleSizes[i] >= 0) {
+      } else if (ahead.hasPeeked && ahead.soleSizes[i] >= 0) {
         sizes[1] = (double) ahead.soleSizes[i];
         draw(at, number, true, ahead.ranks[i]);
       } else {

@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 
 /**
  * Keys end to end as whole words, so that each is read and hashed once, however many tables it is
- * then looked for in. A key is known by its <i>place</i>. There it has its
- * hash and length; a number for its owner; and its bytes, padded with zeros to four words or more.
+ * then looked for in. A key is known by its <i>place</i>. There it has its hash and length; a
+ * number for its owner; and its bytes, padded with zeros to four words or more.
  */
 final class PackedKeys {
   private static final VarHandle WORD =
@@ -61,8 +61,8 @@ final class PackedKeys {
   }
 
   /**
-   * Appends a key that is followed by a {@linkplain Decoder#PADDING decoder's
-   * padding}, and gives its place. A short key takes no branch on its length.
+   * Appends a key that is followed by a {@linkplain Decoder#PADDING decoder's padding}, and gives
+   * its place. A short key takes no branch on its length.
    */
   int add(byte[] buffer, int start, int length) {
     int place = claim(length);

@@ -201,7 +201,8 @@ public final class PlainSums implements GroupColumn {
     out.numbers(gathered, strata.length);
   }
 
-  private static void writeLargest(ExtremeColumn column, int[] strata, long[] gathered, WireWriter out) {
+  private static void writeLargest(
+      ExtremeColumn column, int[] strata, long[] gathered, WireWriter out) {
     for (int i = 0; i < strata.length; i++) {
       gathered[i] = column.units(strata[i]);
     }

@@ -1,6 +1,5 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.aggregate.NameColumns;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ShardChooser;

@@ -1,7 +1,5 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.aggregate.GroupDictionary;
-import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.wire.WireReader;

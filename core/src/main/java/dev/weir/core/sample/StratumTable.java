@@ -1,7 +1,6 @@
 package dev.weir.core.sample;
 
 import dev.weir.core.aggregate.FlatArrays;
-import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -10,7 +9,6 @@ import dev.weir.core.job.ShardChooser;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -239,7 +237,9 @@ final class StratumTable {
     return states[stratum] <= 0 && states[stratum] > -EVENTS_WORTH_A_CELL && stratum != UNKNOWN;
   }
 
-  /** Whether a known stratum's next event goes to its plain sums, for its size or for lack of room. */
+  /**
+   * Whether a known stratum's next event goes to its plain sums, for its size or for lack of room.
+   */
   boolean staysPlain(int stratum) {
     return states[stratum] <= 0 && (states[stratum] > -EVENTS_WORTH_A_CELL || !hasRoomForCell());
   }

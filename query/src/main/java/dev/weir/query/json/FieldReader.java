@@ -1,10 +1,10 @@
 package dev.weir.query.json;
 
-import dev.weir.core.job.EventColumns;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.EpochUnit;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Field;
 import dev.weir.query.format.FieldValues;
 import dev.weir.query.format.TextBuffer;

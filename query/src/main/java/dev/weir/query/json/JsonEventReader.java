@@ -1,7 +1,7 @@
 package dev.weir.query.json;
 
-import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FieldPaths;

@@ -1,7 +1,7 @@
 package dev.weir.query.json;
 
-import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.BadFields;
@@ -78,7 +78,9 @@ public final class JsonFields {
     return problem;
   }
 
-  /** For a value that could not be read. It is well formed, so if it begins with an n it is null. */
+  /**
+   * For a value that could not be read. It is well formed, so if it begins with an n it is null.
+   */
   private boolean meansNull(int field, byte[] buffer, int at) {
     boolean isNull = at == ValidatingJsonScanner.ABSENT || (at >= 0 && buffer[at] == 'n');
     return (isNull && fields.get(field).optional()) || fields.get(field).isInHeader();
@@ -89,7 +91,13 @@ public final class JsonFields {
    * Where the field is bad, the row becomes invalid.
    */
   void readColumn(
-      int field, byte[] buffer, int[] starts, int[] ends, int count, EventColumns into, int firstRow) {
+      int field,
+      byte[] buffer,
+      int[] starts,
+      int[] ends,
+      int count,
+      EventColumns into,
+      int firstRow) {
     FieldReader reader = readers[field];
     for (int i = reader.readUsual(buffer, starts, 0, count, into, firstRow);
         i < count;

@@ -111,7 +111,7 @@ final class ShapeMatcher {
     }
     events += count;
     boolean isTimed = watch.begin(count);
-    table.follow(buffer, starts, count);
+    table.follow(buffer, starts, count, ends[count - 1]);
     if (isTimed) {
       watch.end(ends[count - 1] - starts[0]);
     }

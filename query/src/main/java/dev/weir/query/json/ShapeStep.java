@@ -150,11 +150,13 @@ final class ShapeStep {
   static int matchingLanes(byte[] rules, int first, byte[] buffer, int at) {
     try {
       Object bytes = (Object) LOAD.invokeExact(buffer, at);
-      Object flipped = (Object) FLIP_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, first));
+      Object flipped =
+          (Object) FLIP_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, first));
       Object low =
           (Object) LESS_LANES.invokeExact(flipped, (Object) LOAD.invokeExact(rules, first + LANES));
       Object excepted =
-          (Object) EQUAL_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, first + 2 * LANES));
+          (Object)
+              EQUAL_LANES.invokeExact(bytes, (Object) LOAD.invokeExact(rules, first + 2 * LANES));
       return (int) FIRST_TRUE.invokeExact((Object) OR.invokeExact(low, excepted));
     } catch (Throwable e) {
       throw new IllegalStateException(e);

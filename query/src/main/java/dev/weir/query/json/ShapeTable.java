@@ -1,9 +1,9 @@
 package dev.weir.query.json;
 
-import dev.weir.core.aggregate.FlatArrays;
 import static dev.weir.core.job.EventColumns.MOST_ROWS;
 import static dev.weir.query.json.ByteLanes.LANES;
 
+import dev.weir.core.aggregate.FlatArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -110,15 +110,17 @@ final class ShapeTable {
     if (step.member == ShapeStep.NO_MEMBER) {
       return lanes | goTo(next, next == end ? STOPPED : UNREAD);
     }
-    return lanes | goTo(next, FIRST_MEMBER + step.member) | (long) (lanes - step.memberLane) << BACK;
+    return lanes
+        | goTo(next, FIRST_MEMBER + step.member)
+        | (long) (lanes - step.memberLane) << BACK;
   }
 
   private long goTo(ShapeStep step, long column) {
     return (long) indexOf(numbers.get(step)) << RULES | column << COLUMN;
   }
 
-  /** Takes events from their starts until they stop. */
-  void follow(byte[] buffer, int[] starts, int count) {
+  /** Takes events from their starts until they stop, or pass a limit that has a vector after it. */
+  void follow(byte[] buffer, int[] starts, int count, int limit) {
     for (int member = 0; member < members; member++) {
       int column = (FIRST_MEMBER + member) * MOST_ROWS;
       Arrays.fill(words, column, column + count, ABSENT);
@@ -128,14 +130,14 @@ final class ShapeTable {
     }
     // One that is given up has stopped at its start.
     System.arraycopy(words, 0, words, STOPPED * MOST_ROWS, count);
-    try {
-      for (int round = 0, left = count; left > 0 && round < MOST_ROUNDS; round++) {
-        stepAll(words, rules, buffer, left);
-        // An event that has stopped stays where it is, so the list need not shrink every round.
-        left = goesOn(words[0]) == 1 ? left : dropStopped(left);
+    // An event that has stopped stays where it is, so the list need not shrink in every round.
+    int safeRounds = (buffer.length - limit) / LANES;
+    for (int round = 1, checked = 0, left = count; left > 0 && round <= MOST_ROUNDS; round++) {
+      stepAll(words, rules, buffer, left);
+      if (goesOn(words[0], limit) == 0 || round - checked == safeRounds) {
+        left = dropStopped(left, limit);
+        checked = round;
       }
-    } catch (IndexOutOfBoundsException ranOffTheBuffer) {
-      // The events that were going are given up. A test of its own would slow every step.
     }
   }
 
@@ -150,19 +152,19 @@ final class ShapeTable {
     }
   }
 
-  private int dropStopped(int count) {
+  private int dropStopped(int count, int limit) {
     int left = 0;
     for (int i = 0; i < count; i++) {
       long state = words[i];
       words[left] = state;
-      left += goesOn(state);
+      left += goesOn(state, limit);
     }
     return left;
   }
 
   /** 1 or 0, with no branch. */
-  private static int goesOn(long state) {
-    return -(bits(state, COLUMN, BACK) ^ STOPPED) >>> 31;
+  private static int goesOn(long state, int limit) {
+    return (-(bits(state, COLUMN, BACK) ^ STOPPED) & (position(state) - limit - 1)) >>> 31;
   }
 
   private static int position(long state) {

@@ -1,18 +1,18 @@
 package dev.weir.query.json;
 
-import java.util.stream.IntStream;
-import dev.weir.core.job.EventColumns;
-import dev.weir.core.job.Event;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Job;
 import dev.weir.query.Decoders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +71,9 @@ class ShapeMatcherFuzzTest {
     int validRows = 0;
     for (int family = 0; family < 2 * FAMILIES; family++) {
       JsonEventReader vector = new JsonEventReader(job);
-      List<String> events = family();
+      String needed = "{\"Kind\":\"k\",\"user\":{\"kind\":\"\303\251\"},\"bid\":{\"cost\":7},";
+      List<String> events =
+          family().stream().map(event -> event.replaceFirst("\\{", needed)).toList();
       byte[] buffer = amidOthers(String.join("", events));
       int[] lengths = events.stream().mapToInt(String::length).toArray();
       int[] starts = new int[EVENTS];
