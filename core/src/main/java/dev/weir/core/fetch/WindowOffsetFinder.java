@@ -1,5 +1,6 @@
 package dev.weir.core.fetch;
 
+import java.util.function.Predicate;
 import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
@@ -80,20 +81,20 @@ public final class WindowOffsetFinder {
     }
 
     boolean isDone() {
-      return checks().anyMatch(Edge::isFalse)
+      return anyCheck(Edge::isFalse)
           || (edges != null
               && edges.isStable()
               && !lacksStart()
-              && checks().noneMatch(Edge::isAbandoned));
+              && !anyCheck(Edge::isAbandoned));
     }
 
-    Stream<Edge> checks() {
-      return Stream.of(start, end).filter(Objects::nonNull);
+    boolean anyCheck(Predicate<Edge> test) {
+      return (start != null && test.test(start)) || (end != null && test.test(end));
     }
 
     /** Its edges, as far as the checks bear them out. */
     LeaderWindowOffsets answer() {
-      if (checks().anyMatch(Edge::isFalse)) {
+      if (anyCheck(Edge::isFalse)) {
         return LeaderWindowOffsets.WITHDRAWN;
       }
       return new LeaderWindowOffsets(
@@ -368,7 +369,7 @@ public final class WindowOffsetFinder {
             place,
             timeMs,
             () ->
-                search.checks().noneMatch(Edge::isFalse)
+                !search.anyCheck(Edge::isFalse)
                     && log.nowMs() - search.wantedMs < GIVE_UP_MS);
     checker.check(edge, attempt.leader, attempt.partition(), attempt.stableEnd);
     return edge;

@@ -1,5 +1,6 @@
 package dev.weir.lab.firehose;
 
+import java.util.Optional;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -24,8 +25,8 @@ final class JudgedTopicFeed implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
-  /** A record, and when it was here. */
-  record Arrival(long atMs, ConsumerRecord<byte[], byte[]> record) {}
+  /** Some records, and when they were here. */
+  record Arrival(long atMs, List<ConsumerRecord<byte[], byte[]>> records) {}
 
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -39,14 +40,12 @@ final class JudgedTopicFeed implements AutoCloseable {
     threads.execute(() -> follow(new TopicPartition(topic, 0)));
   }
 
-  /** Hands over what has arrived since the last call. */
-  void drain(Consumer<Arrival> taker) {
+  /** The oldest that has not been handed over. */
+  Optional<Arrival> next() {
     if (failure != null) {
       throw failure;
     }
-    for (Arrival arrival; (arrival = arrivals.poll()) != null; ) {
-      taker.accept(arrival);
-    }
+    return Optional.ofNullable(arrivals.poll());
   }
 
   private void follow(TopicPartition partition) {
@@ -67,9 +66,10 @@ final class JudgedTopicFeed implements AutoCloseable {
             .forEach(other -> threads.execute(() -> follow(other)));
       }
       while (true) {
-        var records = consumer.poll(PAUSE);
-        long nowMs = System.currentTimeMillis();
-        records.forEach(record -> arrivals.add(new Arrival(nowMs, record)));
+        var records = consumer.poll(PAUSE).records(partition);
+        if (!records.isEmpty()) {
+          arrivals.add(new Arrival(System.currentTimeMillis(), records));
+        }
       }
     } catch (InterruptedException closed) {
       // Nobody is left to tell.

@@ -78,13 +78,19 @@ public final class ResultJudge implements AutoCloseable {
     if (nowMs % AckedWindowSums.WINDOW_MS < QUIET_MS) {
       return reports;
     }
-    truthFollower.drain(arrival -> hear(AckedWindowSums.parse(arrival.record().value())));
-    jobs.forEach(this::hearNews);
-    while (!truths.isEmpty() && isReady(truths.firstEntry().getValue(), nowMs)) {
-      AckedWindowSums truth = truths.pollFirstEntry().getValue();
-      nextWindowMs = truth.windowMs() + AckedWindowSums.WINDOW_MS;
-      finished |= truth.last();
-      jobs.forEach(results -> reports.add(judge(results, truth)));
+    // Each window is let go as soon as it is whole, since a backlog of parsed rows fills any heap.
+    for (boolean heard = true; heard; ) {
+      heard = hearTruth();
+      for (Results results : jobs) {
+        heard |= hearNews(results);
+      }
+      long heardUntilMs = heard ? 0 : nowMs;
+      while (!truths.isEmpty() && isReady(truths.firstEntry().getValue(), heardUntilMs)) {
+        AckedWindowSums truth = truths.pollFirstEntry().getValue();
+        nextWindowMs = truth.windowMs() + AckedWindowSums.WINDOW_MS;
+        finished |= truth.last();
+        jobs.forEach(results -> reports.add(judge(results, truth)));
+      }
     }
     return reports;
   }
@@ -108,19 +114,23 @@ public final class ResultJudge implements AutoCloseable {
     }
   }
 
+  private boolean hearTruth() {
+    var arrival = truthFollower.next();
+    arrival.ifPresent(
+        news -> news.records().forEach(record -> hear(AckedWindowSums.parse(record.value()))));
+    return arrival.isPresent();
+  }
+
   /** A million rows take one thread longer than a window to parse. */
-  private void hearNews(Results results) {
-    List<JudgedTopicFeed.Arrival> news = new ArrayList<>();
-    results.follower.drain(news::add);
-    var parsed =
-        news.parallelStream()
-            .map(each -> JsonRows.of(each.record()).stream().map(parser::parse).toList())
-            .toList();
-    for (int i = 0; i < news.size(); i++) {
-      for (ParsedResultRecord result : parsed.get(i)) {
-        hear(results, result, news.get(i).atMs());
-      }
-    }
+  private boolean hearNews(Results results) {
+    var arrival = results.follower.next();
+    arrival.ifPresent(
+        news ->
+            news.records().parallelStream()
+                .flatMap(record -> JsonRows.of(record).stream().map(parser::parse))
+                .toList()
+                .forEach(result -> hear(results, result, news.atMs())));
+    return arrival.isPresent();
   }
 
   private void hear(Results results, ParsedResultRecord result, long atMs) {
@@ -138,8 +148,8 @@ public final class ResultJudge implements AutoCloseable {
     }
   }
 
-  private boolean isReady(AckedWindowSums truth, long nowMs) {
-    return nowMs > truth.windowMs() + AckedWindowSums.WINDOW_MS + PATIENCE_MS
+  private boolean isReady(AckedWindowSums truth, long heardUntilMs) {
+    return heardUntilMs > truth.windowMs() + AckedWindowSums.WINDOW_MS + PATIENCE_MS
         || (truth.pumps() >= pumps
             && jobs.stream().allMatch(results -> results.answer(truth.windowMs()).isWhole()));
   }
