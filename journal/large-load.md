@@ -29,3 +29,25 @@ One machine cannot carry the rate, so it cannot say:
 3. Whether lending makes the reference load 99% good on 24 readers, on machines that lose a core for moments.
 
 A broker's network carries about 1M events/s there, so the smallest cluster that can answer has about forty brokers.
+
+## The first run at full size
+
+`957f7b73` on 88 virtual machines in three zones: 42 brokers of eight cores with a pump beside each, 40 readers pinned to one core of three, and four mergers pinned to four of six.
+The input had one replica, in memory, and recounts were off. Hosts took up to 1.6 cores from a merger's machine. The cluster cost 152 core-hours, of which 30 went on a job file with the wrong topic in its SQL.
+Each line is one run.
+
+| Load | Readers | Slowest result, s | Spend within ±1% | Windows with missing input |
+|---|--:|---|---|---|
+| Large, calm: 8M events/s, 1.27M rows | 40 | 4.0 to 4.9 | 100% in the one window judged | 1 of 5 |
+| Large, burst: 35 to 37M events/s | 40 | 17 to 61 | Not judged | 4 of 4 |
+| Reference, spread keys, two bursts of 40M | 24 | 0.9 to 1.7 | 58 to 60%, and none in the window that missed input | 1 of 8 |
+| Reference, hashed keys, two bursts of 32 to 39M | 24 | 1.2 to 1.6 | 87 to 90%, and the same | 1 of 8 |
+
+The judge ran out of memory after one window of the large load, because it parsed its whole backlog before it judged any. Those delays are from the mergers' logs.
+
+- **The fan-in was as feared.** A reader sends 0.35 cells for each event. Decoding and adding them was half of a merger's CPU when calm.
+- **A late result was written twice.** A write of 0.8 to 1.1 s passed the deadline, was aborted, and began again, so a miss of 0.2 s became one of 2 s.
+- **Once readers skipped, mergers never caught up.** A sixth of their CPU went on walks over every partial's spans, and standbys fenced leaders that were only busy.
+- **Readers that skipped half of the reference load used only 0.7 of their core.**
+- A warning of keys that contradict their values looked like a decoder's bug. It was right: `mixed-keys` sends a few.
+

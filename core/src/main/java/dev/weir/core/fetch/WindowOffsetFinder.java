@@ -1,6 +1,5 @@
 package dev.weir.core.fetch;
 
-import java.util.function.Predicate;
 import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
@@ -11,13 +10,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * Asks leaders where a window lies in their partitions, so that a merger can count what a slow or
@@ -82,10 +80,7 @@ public final class WindowOffsetFinder {
 
     boolean isDone() {
       return anyCheck(Edge::isFalse)
-          || (edges != null
-              && edges.isStable()
-              && !lacksStart()
-              && !anyCheck(Edge::isAbandoned));
+          || (edges != null && edges.isStable() && !lacksStart() && !anyCheck(Edge::isAbandoned));
     }
 
     boolean anyCheck(Predicate<Edge> test) {
@@ -368,9 +363,7 @@ public final class WindowOffsetFinder {
         new Edge(
             place,
             timeMs,
-            () ->
-                !search.anyCheck(Edge::isFalse)
-                    && log.nowMs() - search.wantedMs < GIVE_UP_MS);
+            () -> !search.anyCheck(Edge::isFalse) && log.nowMs() - search.wantedMs < GIVE_UP_MS);
     checker.check(edge, attempt.leader, attempt.partition(), attempt.stableEnd);
     return edge;
   }
