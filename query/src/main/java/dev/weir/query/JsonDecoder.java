@@ -30,7 +30,7 @@ public final class JsonDecoder implements Decoder {
 
   private final int[] strata;
   private final boolean[] isOptional;
-  private final boolean hasOptionalStrata;
+  private final int[] optionalStrata;
   private final int[] summed;
   private final boolean peeksSizes;
 
@@ -53,7 +53,7 @@ public final class JsonDecoder implements Decoder {
     for (int i = 0; i < strata.length; i++) {
       isOptional[i] = fields.get(strata[i]).optional();
     }
-    hasOptionalStrata = IntStream.of(strata).anyMatch(field -> fields.get(field).optional());
+    optionalStrata = IntStream.of(strata).filter(field -> fields.get(field).optional()).toArray();
     summed = job.summedFields().stream().mapToInt(f -> f).filter(f -> f < fields.size()).toArray();
     peeksSizes = job.peek() && summed.length > 0;
 
@@ -162,11 +162,7 @@ public final class JsonDecoder implements Decoder {
   public void decodeAhead(
       byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
     events.decodeByShapes(buffer, starts, lengths, count, into, firstRow);
-    for (int i = 0; hasOptionalStrata && i < strata.length; i++) {
-      for (int row = firstRow; row < firstRow + count; row++) { // A peek gives up at a null.
-        into.setValid(row, into.isValid(row) && into.has(strata[i], row));
-      }
-    }
+    into.require(optionalStrata, firstRow, count); // A peek gives up at a null.
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
@@ -18,6 +19,7 @@ import java.util.List;
  */
 final class NestedSizesDecoder implements Decoder {
   private final Decoder decoder;
+  private final JsonEventReader events;
   private final JsonFields values;
 
   /** Null if the job has no use for one. */
@@ -26,14 +28,16 @@ final class NestedSizesDecoder implements Decoder {
   private final int[] summed;
   private final MemberNameSearch search;
   private final boolean readsKeys;
+  private final boolean hasOptionalStrata;
 
   NestedSizesDecoder(Job job) {
-    JsonEventReader events = new JsonEventReader(job);
+    events = new JsonEventReader(job);
     decoder = new PeeklessDecoder(job, events);
     values = events.fields();
     soleSizes = SoleSizeSearch.of(job, values);
     summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
     search = new MemberNameSearch(lastNames(job));
+    hasOptionalStrata = job.stratumInputs().stream().anyMatch(f -> job.fields().get(f).optional());
     readsKeys = job.keySeparator().isPresent();
   }
 
@@ -101,6 +105,17 @@ final class NestedSizesDecoder implements Decoder {
   @Override
   public boolean peek(byte[] buffer, int start, int length, Event into) {
     return decoder.peek(buffer, start, length, into);
+  }
+
+  @Override
+  public boolean canDecodeAhead() {
+    return !hasOptionalStrata && events.knowsShapes();
+  }
+
+  @Override
+  public void decodeAhead(
+      byte[] buffer, int[] starts, int[] lengths, int count, EventColumns into, int firstRow) {
+    events.decodeByShapes(buffer, starts, lengths, count, into, firstRow);
   }
 
   @Override

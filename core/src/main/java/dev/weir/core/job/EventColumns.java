@@ -76,8 +76,13 @@ public final class EventColumns {
     }
   }
 
-  public boolean has(int field, int row) {
-    return values[field * MOST_ROWS + row] != NULL;
+  /** Makes invalid each of some rows in which one of some fields is null. */
+  public void require(int[] fields, int firstRow, int count) {
+    for (int field : fields) {
+      for (int row = firstRow; row < firstRow + count; row++) {
+        valid[row] &= values[field * MOST_ROWS + row] != NULL;
+      }
+    }
   }
 
   /** An integer field's value, or 0 if it is null. */

@@ -39,7 +39,7 @@ final class ThroughputEstimator {
    * Peeks and draws cost more than they save unless this share of the events could be shed unread.
    * See {@code journal/large-load-scan.md}.
    */
-  private static final double WORTH_SAMPLING = 1 / 3.0;
+  private static final double WORTH_SAMPLING = 0.45;
 
   /** An exponentially weighted moving average. */
   private static final class Mean {

@@ -120,31 +120,44 @@ public final class FieldReader {
    * Reads the usual values of some well-formed events into rows, up to the first that is unusual or
    * absent, whose index it gives.
    *
-   * @param starts where each event's value begins
+   * @param found each event's {@link FoundValue}
    */
-  int readUsual(byte[] buffer, int[] starts, int from, int count, EventColumns into, int firstRow) {
+  int readUsual(byte[] buffer, long[] found, int from, int count, EventColumns into, int firstRow) {
     if (isPlainText) {
-      return readShortTexts(buffer, starts, from, count, into, firstRow);
+      return readShortTexts(buffer, found, from, count, into, firstRow);
     }
-    return isPlainInteger ? readShortIntegers(buffer, starts, from, count, into, firstRow) : from;
+    return isPlainInteger ? readShortIntegers(buffer, found, from, count, into, firstRow) : from;
   }
 
   private int readShortTexts(
-      byte[] buffer, int[] starts, int from, int count, EventColumns into, int firstRow) {
+      byte[] buffer, long[] found, int from, int count, EventColumns into, int firstRow) {
     for (int i = from; i < count; i++) {
-      int length = starts[i] < 0 ? 0 : shortTextLength(buffer, starts[i]);
-      if (length == 0) {
-        return i;
+      int quote = FoundValue.start(found[i]);
+      int length = FoundValue.matched(found[i]) - 1;
+      if (length <= 0 || !isWholeString(buffer, quote, length)) {
+        length = quote < 0 ? 0 : shortTextLength(buffer, quote);
+        if (length == 0) {
+          return i;
+        }
       }
-      into.setText(index, firstRow + i, starts[i] + 1, length);
+      into.setText(index, firstRow + i, quote + 1, length);
     }
     return count;
   }
 
+  /** Whether some plain text is all of a string, and has the usual value if values are listed. */
+  private boolean isWholeString(byte[] buffer, int quote, int length) {
+    int stop = quote + 1 + length;
+    return buffer[quote] == '"'
+        && buffer[stop] == '"'
+        && (values.length == 0
+            || (values[0].length() == length && values[0].isAt(buffer, quote + 1, stop)));
+  }
+
   private int readShortIntegers(
-      byte[] buffer, int[] starts, int from, int count, EventColumns into, int firstRow) {
+      byte[] buffer, long[] found, int from, int count, EventColumns into, int firstRow) {
     for (int i = from; i < count; i++) {
-      long word = starts[i] < 0 ? 0 : SwarBytes.load(buffer, starts[i]);
+      long word = found[i] < 0 ? 0 : SwarBytes.load(buffer, FoundValue.start(found[i]));
       int digits = shortIntegerDigits(word);
       long value = SwarBytes.decimal(word, digits);
       if (digits == 0 || !isInRange(value)) {

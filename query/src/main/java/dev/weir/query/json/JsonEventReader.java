@@ -146,10 +146,10 @@ public final class JsonEventReader implements FullEventReader {
   private int provedAt = -1;
   private int provedLength;
 
-  // For a block of events: where the JSON of each lies, and by field, where its values begin.
+  // For a block of events: where the JSON of each lies, and by field, its values.
   private final int[] blockFirsts = new int[EventColumns.MOST_ROWS];
   private final int[] blockEnds = new int[EventColumns.MOST_ROWS];
-  private final int[][] blockStarts;
+  private final long[][] blockValues;
 
   public JsonEventReader(Job job) {
     fields = job.members();
@@ -157,7 +157,7 @@ public final class JsonEventReader implements FullEventReader {
     entersArrays = !job.rules().isBeforeFormat4();
     isFlat = isFlat(job);
     valueStarts = new int[fields.size()];
-    blockStarts = new int[fields.size()][EventColumns.MOST_ROWS];
+    blockValues = new long[fields.size()][EventColumns.MOST_ROWS];
     top = new Level(IntStream.range(0, fields.size()).boxed().toList(), 0, VectorJsonScanner.TOP);
     suitsVectors = VectorJsonScanner.canFind(members);
   }
@@ -267,7 +267,7 @@ public final class JsonEventReader implements FullEventReader {
     for (int i = 0; i < count; i++) {
       into.setValid(firstRow + i, shapes.hasMatched(i));
     }
-    int[][] byField = isFlat ? shapes.blockStarts() : locateAllNested(buffer, starts, count);
+    long[][] byField = isFlat ? shapes.blockValues() : locateAllNested(buffer, starts, count);
     for (int field = 0; field < byField.length; field++) {
       values.readColumn(field, buffer, byField[field], blockEnds, count, into, firstRow);
     }
@@ -286,19 +286,19 @@ public final class JsonEventReader implements FullEventReader {
   private void recall(int event) {
     turnToShapes();
     for (int member = 0; member < found.length; member++) {
-      found[member] = shapes.blockStarts()[member][event];
+      found[member] = FoundValue.start(shapes.blockValues()[member][event]);
     }
   }
 
-  private int[][] locateAllNested(byte[] buffer, int[] starts, int count) {
+  private long[][] locateAllNested(byte[] buffer, int[] starts, int count) {
     for (int i = 0; i < count; i++) {
       recall(i);
       int[] located = locateNested(buffer, starts[i], blockEnds[i]);
       for (int field = 0; field < located.length; field++) {
-        blockStarts[field][i] = located[field];
+        blockValues[field][i] = FoundValue.of(located[field], 0);
       }
     }
-    return blockStarts;
+    return blockValues;
   }
 
   private String readProved(byte[] buffer, int start, int length, Event into) {

@@ -87,23 +87,23 @@ public final class JsonFields {
   }
 
   /**
-   * Reads one field of some well-formed events, given where its values begin and the events end.
+   * Reads one field of some well-formed events, given its values and where the events end.
    * Where the field is bad, the row becomes invalid.
    */
   void readColumn(
       int field,
       byte[] buffer,
-      int[] starts,
+      long[] found,
       int[] ends,
       int count,
       EventColumns into,
       int firstRow) {
     FieldReader reader = readers[field];
-    for (int i = reader.readUsual(buffer, starts, 0, count, into, firstRow);
+    for (int i = reader.readUsual(buffer, found, 0, count, into, firstRow);
         i < count;
-        i = reader.readUsual(buffer, starts, i + 1, count, into, firstRow)) {
+        i = reader.readUsual(buffer, found, i + 1, count, into, firstRow)) {
       if (into.isValid(firstRow + i)) {
-        readUnusual(field, buffer, starts[i], ends[i], into, firstRow + i);
+        readUnusual(field, buffer, FoundValue.start(found[i]), ends[i], into, firstRow + i);
       }
     }
   }

@@ -36,9 +36,9 @@ final class ShapeMatcher {
 
   private final ShapeTable table;
 
-  // For a block: whether each event matched, and by member, where its values begin.
+  // For a block: whether each event matched, and by member, its values.
   private final boolean[] matched = new boolean[EventColumns.MOST_ROWS];
-  private final int[][] blockStarts;
+  private final long[][] blockValues;
 
   private ShapeGraph graph;
   private int stepsInTable;
@@ -56,7 +56,7 @@ final class ShapeMatcher {
     this.members = members;
     valueStarts = new int[members.size()];
     table = new ShapeTable(members.size());
-    blockStarts = new int[members.size()][EventColumns.MOST_ROWS];
+    blockValues = new long[members.size()][EventColumns.MOST_ROWS];
     graph = new ShapeGraph(members);
   }
 
@@ -115,9 +115,9 @@ final class ShapeMatcher {
     if (isTimed) {
       watch.end(ends[count - 1] - starts[0]);
     }
-    for (int member = 0; member < blockStarts.length; member++) {
+    for (int member = 0; member < blockValues.length; member++) {
       for (int i = 0; i < count; i++) {
-        blockStarts[member][i] = table.valueStart(member, i);
+        blockValues[member][i] = FoundValue.of(table.valueStart(member, i), table.matchedOfValue(member, i));
       }
     }
     for (int i = 0; i < count; i++) {
@@ -133,7 +133,7 @@ final class ShapeMatcher {
   private void carryOn(int event, byte[] buffer, int start, int end) {
     int at = table.stoppedAt(event);
     for (int member = 0; member < valueStarts.length; member++) {
-      valueStarts[member] = at == start ? ValidatingJsonScanner.ABSENT : blockStarts[member][event];
+      valueStarts[member] = at == start ? ValidatingJsonScanner.ABSENT : FoundValue.start(blockValues[member][event]);
     }
     keep(event, reachesEnd(table.stoppedBefore(event), buffer, at, end));
     wasted += matched[event] ? 0 : 1; // It earns nothing, and is a miss when it is tried alone.
@@ -142,7 +142,7 @@ final class ShapeMatcher {
   private void keep(int event, boolean matches) {
     matched[event] = matches;
     for (int member = 0; member < valueStarts.length; member++) {
-      blockStarts[member][event] = matches ? valueStarts[member] : ValidatingJsonScanner.ABSENT;
+      blockValues[member][event] = FoundValue.of(matches ? valueStarts[member] : ValidatingJsonScanner.ABSENT, 0);
     }
   }
 
@@ -151,9 +151,9 @@ final class ShapeMatcher {
     return matched[event];
   }
 
-  /** By member, its {@linkplain #valueStarts start} in each event of the last block. */
-  int[][] blockStarts() {
-    return blockStarts;
+  /** By member, its {@link FoundValue} in each event of the last block. */
+  long[][] blockValues() {
+    return blockValues;
   }
 
   /** Takes a valid event that did not match, with no space after it. */

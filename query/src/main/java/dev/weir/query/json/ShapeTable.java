@@ -190,4 +190,9 @@ final class ShapeTable {
     long state = words[(FIRST_MEMBER + member) * MOST_ROWS + event];
     return position(state) - bits(state, BACK, RULES);
   }
+
+  /** How many of that value's bytes were matched by the step in which it begins. */
+  int matchedOfValue(int member, int event) {
+    return bits(words[(FIRST_MEMBER + member) * MOST_ROWS + event], BACK, RULES);
+  }
 }
