@@ -1,8 +1,8 @@
 package dev.weir.query;
 
-import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FieldPaths;
 import dev.weir.query.json.JsonEventReader;

@@ -72,6 +72,7 @@ public final class Reader {
       long decoded,
       long stragglers,
       boolean decodesAll,
+      boolean gainsBySampling,
       boolean skips,
       boolean hasLateWindows,
       double eventsPerSecond,
@@ -615,6 +616,7 @@ public final class Reader {
         scanners.decoded,
         scanners.stragglers,
         live.decodesAll() || live.cursors().isEmpty(), // Without partitions it never chooses again.
+        throughput.gainsBySampling(),
         live.isSkipping(tickedMs),
         !late.cursors().isEmpty(),
         live.eventsPerSecond(),

@@ -231,7 +231,8 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   }
 
   private boolean samples() {
-    return !readers().stats().stream().allMatch(Reader.Stats::decodesAll);
+    return readers().stats().stream()
+        .anyMatch(each -> !each.decodesAll() && each.gainsBySampling());
   }
 
   private double sum(ToDoubleFunction<Reader.Stats> figure) {

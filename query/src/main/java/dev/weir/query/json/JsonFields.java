@@ -87,8 +87,8 @@ public final class JsonFields {
   }
 
   /**
-   * Reads one field of some well-formed events, given its values and where the events end.
-   * Where the field is bad, the row becomes invalid.
+   * Reads one field of some well-formed events, given its values and where the events end. Where
+   * the field is bad, the row becomes invalid.
    */
   void readColumn(
       int field,

@@ -117,7 +117,8 @@ final class ShapeMatcher {
     }
     for (int member = 0; member < blockValues.length; member++) {
       for (int i = 0; i < count; i++) {
-        blockValues[member][i] = FoundValue.of(table.valueStart(member, i), table.matchedOfValue(member, i));
+        blockValues[member][i] =
+            FoundValue.of(table.valueStart(member, i), table.matchedOfValue(member, i));
       }
     }
     for (int i = 0; i < count; i++) {
@@ -133,7 +134,8 @@ final class ShapeMatcher {
   private void carryOn(int event, byte[] buffer, int start, int end) {
     int at = table.stoppedAt(event);
     for (int member = 0; member < valueStarts.length; member++) {
-      valueStarts[member] = at == start ? ValidatingJsonScanner.ABSENT : FoundValue.start(blockValues[member][event]);
+      valueStarts[member] =
+          at == start ? ValidatingJsonScanner.ABSENT : FoundValue.start(blockValues[member][event]);
     }
     keep(event, reachesEnd(table.stoppedBefore(event), buffer, at, end));
     wasted += matched[event] ? 0 : 1; // It earns nothing, and is a miss when it is tried alone.
@@ -142,7 +144,8 @@ final class ShapeMatcher {
   private void keep(int event, boolean matches) {
     matched[event] = matches;
     for (int member = 0; member < valueStarts.length; member++) {
-      blockValues[member][event] = FoundValue.of(matches ? valueStarts[member] : ValidatingJsonScanner.ABSENT, 0);
+      blockValues[member][event] =
+          FoundValue.of(matches ? valueStarts[member] : ValidatingJsonScanner.ABSENT, 0);
     }
   }
 
