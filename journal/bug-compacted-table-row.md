@@ -47,3 +47,14 @@ These follow from the design, and none was seen.
 
 The judge of promises had no way to accept a campaign with no owner. It now does, only in a window that is flagged `invalid_input`, after a value that was sent and overwritten in an outage of all nodes, and for a campaign
 that was written again in that outage. Those events then count as invalid in its truth, so every other row must still be right, totals must be past their tolerance, and a bill must give their exact number. P58 and P59 are judged as before.
+It still rejects the three earlier records that broke P59. It also rejects a new record from which the flags, or the outage, were taken out.
+
+Each row is one run of `lab/promises/check`, on five shared cores, with the scenario unchanged. A campaign in a window counts once.
+
+| Scenario | Seed | Wrong rows before | Promises broken now | Rows seen | Rows in doubt | Windows flagged for them |
+|---|---|---|---|---|---|---|
+| `sources-and-table` | 2901 | 1 | None | 1,689 | 21 | 5 of 90 |
+| `sources-and-table` | 3001 | 4 | None | 1,749 | 19 | 4 of 94 |
+| `table-split` | 5 | 0 | None | 873 | 0 | 0 of 48 |
+
+So far more rows are doubted than were wrong. The scenario rewrites one of twelve campaigns every second, which puts most of them after any gap.
