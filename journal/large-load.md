@@ -51,3 +51,9 @@ The judge ran out of memory after one window of the large load, because it parse
 - **Readers that skipped half of the reference load used only 0.7 of their core.**
 - A warning of keys that contradict their values looked like a decoder's bug. It was right: `mixed-keys` sends a few.
 
+## The questions for a second run
+
+Readers' and mergers' paths were then rebuilt, against rigs on one machine. Two things again need many:
+
+1. Whether mergers now keep up with forty readers in the burst, and what is the next limit if they do.
+2. Why readers that skip leave 30% of their core unused. One machine does not show it, even with its loopback held to 3.5 Gbit/s. Half of the readers will run a supposed cure, beside the others.
