@@ -125,6 +125,9 @@ final class RecountCoordinator implements WorkerThread.Task {
       finish();
     }
     if (throttle.isBurstWorthWaitingFor() || nowMs() < notBeforeMs) {
+      if (log != null) {
+        log.pause(); // On a slow link, other shards' results would hold up this node's commit.
+      }
       WorkerThread.rest(ROUND_MS / 2);
     } else if (throttle.closingMs() > 0) {
       WorkerThread.rest(throttle.closingMs());

@@ -6,6 +6,7 @@ import dev.weir.core.recount.BurstTracker;
 import dev.weir.core.recount.RecountUrgency;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.ReaderCpuBudget;
+import dev.weir.kafka.log.BrokerClient;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
@@ -74,18 +75,19 @@ final class RecountCpuThrottle {
     return Math.max(0, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowLengthMs()));
   }
 
-  /** Whether the node is shedding, or has just been. */
+  /** Whether the node is short of CPU or of bandwidth, or has just been. */
   synchronized boolean isInBurst() {
     boolean isCalm =
         live.get().readerThreads().stats().stream()
             .allMatch(readerThread -> readerThread.decodesAll() && !readerThread.skips());
-    burst.observe(!isCalm, clock.nowMs());
+    burst.observe(!isCalm || BrokerClient.isLinkOfThisProcessFull(), clock.nowMs());
     return burst.isInBurst(clock.nowMs());
   }
 
   /** Whether it is in a burst that leaves nothing for any recount, and that may soon be over. */
   synchronized boolean isBurstWorthWaitingFor() {
-    boolean hasRoom = coresBesideSampling() > 0;
+    // Idle CPU is no room on a full link, where reading the job's topics would hold up commits.
+    boolean hasRoom = !BrokerClient.isLinkOfThisProcessFull() && coresBesideSampling() > 0;
     roomMs = hasRoom ? clock.nowMs() : roomMs;
     return isInBurst()
         && !burst.isLasting(clock.nowMs())

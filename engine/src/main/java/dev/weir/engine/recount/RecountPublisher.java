@@ -252,6 +252,13 @@ final class RecountPublisher implements AutoCloseable {
     backlog.reopen(context.history().get().windowBefore(windowMs));
   }
 
+  /** Fetches no more results until the next {@link #poll}. */
+  void pause() {
+    if (news != null) {
+      news.pauseOnly(followed);
+    }
+  }
+
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
   List<PartitionRecountOutcome> poll(Duration wait) {
     followPanesIfAny();

@@ -472,6 +472,11 @@ public final class BrokerClient implements AutoCloseable {
     return FetchGate.OF_THIS_PROCESS.quotas(Time.SYSTEM.hiResClockMs());
   }
 
+  /** See {@link FetchGate#isLinkFull}. */
+  public static boolean isLinkOfThisProcessFull() {
+    return FetchGate.OF_THIS_PROCESS.isLinkFull(Time.SYSTEM.hiResClockMs());
+  }
+
   /** See {@link FetchGate#joinOthers}. */
   public static void joinFetchQuotas(List<Map<String, Long>> ofOtherReaders) {
     FetchGate.OF_THIS_PROCESS.joinOthers(ofOtherReaders, Time.SYSTEM.hiResClockMs());

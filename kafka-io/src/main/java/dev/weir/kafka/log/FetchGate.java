@@ -113,6 +113,10 @@ final class FetchGate {
 
   private static final long LONGEST_GIVING_WAY_MS = 5000;
   private static final long BEHIND_LASTS_MS = 500;
+
+  /** It outlasts the rest before a commit. */
+  private static final long FULL_LASTS_MS = 3000;
+
   private static final long STILL_WAITING_MS = 30;
   private static final long ABANDONED_MS = 30_000;
   private static final long REPORTED_FOR_MS = 10_000;
@@ -187,8 +191,7 @@ final class FetchGate {
     }
     double batchBytes = (double) brokerAt(fetch.broker, nowMs).batchBytes;
     double least = Math.max(batchBytes, Math.min(fetch.wantedBytes, LEAST_SHARE * limit));
-    boolean yields =
-        fetch.givesWay() && Double.isFinite(limit) && nowMs - behindMs < BEHIND_LASTS_MS;
+    boolean yields = fetch.givesWay() && wasLinkFullWithin(BEHIND_LASTS_MS, nowMs);
     if (yields || link.isResting(nowMs) || (room < least && !inFlight.isEmpty())) {
       return 0;
     }
@@ -237,6 +240,15 @@ final class FetchGate {
     Broker broker = brokerAt(address, nowMs);
     broker.quota.arrived(response, nowMs);
     broker.heldBackMs = response.throttleMs() > 0 ? nowMs : broker.heldBackMs;
+  }
+
+  /** Whether the link is slow, and live reading has lately wanted more than it carries. */
+  synchronized boolean isLinkFull(long nowMs) {
+    return wasLinkFullWithin(FULL_LASTS_MS, nowMs);
+  }
+
+  private boolean wasLinkFullWithin(long lastMs, long nowMs) {
+    return Double.isFinite(link.limit(nowMs)) && nowMs - behindMs < lastMs;
   }
 
   /** Notes how long any request took to be answered. */

@@ -143,6 +143,8 @@ class SlowLinkTest {
     Fetch recount = new Fetch("broker", FETCH_BYTES, () -> FetchPriority.SPARE);
     assertThat(gate.admit(recount, nowMs)).isEmpty();
     assertThat(gate.admit(recount, nowMs + 500)).isPresent();
+    assertThat(gate.isLinkFull(nowMs + 2000)).isTrue();
+    assertThat(gate.isLinkFull(nowMs + 3000)).isFalse();
   }
 
   @Test
