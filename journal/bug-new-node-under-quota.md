@@ -1,7 +1,5 @@
 # A node that starts under a spent quota gets little of it (QUOTA-2)
 
-It is not fixed.
-
 **How it showed.** Two nodes shared a quota of 0.5 MB/s, with more input than that. Windows were whole until one node was killed and started again. The next twelve missed input.
 
 **Cause, in part.** [A share](fetch-quotas.md) is a process's bytes in the broker's window, over eleven seconds. The new node was throttled after two, and so learnt 64 KB/s where half was 250.
@@ -23,3 +21,14 @@ The second is fair, but a young process cannot tell a quota that others have spe
 | 4 MB/s | 1 | 1 |
 
 So the small share does not explain the long tail at 0.5 MB/s, where later windows lacked under 5% of their events. The floor of a few batches to a window may. The simulation has no batches.
+
+## The fix
+
+What a young process cannot tell, the others know. It already hears their reports while it warms up, and those have their shares. It takes their sum, divided by one more than their number,
+as the least that it has until it has a whole window of its own. That counts only once it is throttled itself, so a node with a quota of its own is not slowed.
+
+In the simulation it has 38% at 10 to 20 s, and 33% at worst. A lone node hears of nobody, and is as it was.
+
+The long tail was [the cost of a close](bug-trailing-under-quota.md#closing-under-a-small-quota). With both changes, at 0.5 MB/s, 5 and 3 of the ten windows from the kill on missed input, in two runs, against 6 in one run
+without them. But for the kill's own window, they lacked 1 to 1,041 of 28,000 events. In the run that was traced, the restarted node had only a fifth to a quarter of the quota for a minute, since the survivor had reported its
+old half. So a node that is added gains more than one that comes back.

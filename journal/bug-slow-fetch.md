@@ -44,3 +44,25 @@ for up to five minutes.
 **Tests.** `BrokerClientTest`, `FetchSizeLimitTest`, `BusyBacklogTest`, and `SharedLinkTest`, where one is expected to fail.
 
 **Since then.** Turns were replaced by [a limit on bytes in flight](fetch-quotas.md).
+
+## Shards that moved at 700 kbit/s (P28)
+
+Results were still up to 45 s late. A trace of all that each node received showed one way in which it ends, and two in which it begins.
+
+**The end.** Once a node's queue is seconds long, it misses a close or leaves the group, and its shard moves. The claim reads the ledger's tail, at 20 KB/s or more of a link of 87, and took up to 8 s.
+That was not changed.
+
+- **A shaper's burst.** After the rest before a commit, the shaper lets 32 KB through at once. Each of those small responses doubled the limit, from 9 KB to as much as 137. A response now
+  raises it by two thirds of its own size.
+- **The recounts' coordinator** took idle CPU for calm. It read 54 KB of decisions during a close, and followed other shards' results during its own node's commit. A full link now counts as a burst, in which it fetches neither.
+
+| `lab/promises/check slow --seed 2901`, one run each | Late of those judged | Latest result |
+|---|--:|--:|
+| Counts go first, with no limit | 2 of 13 | 2.6 s, but almost nothing was read |
+| Counts get a quarter of the link | 4 of 23 | 17 s |
+| And the limit rises by size, and a count fetches a window's first batch once | 3 of 11 | 29 s |
+| And the coordinator waits | 1 of 24 | 2.3 s |
+| And it stops following results (**chosen**), beside another scenario on the same cores | 1 of 2 | 3.9 s |
+| The same, alone | 0 of 24 | 1.6 s |
+
+Which node falls behind is chance, so single runs rank the middle rows poorly. One clean run does not show that P28 always holds.

@@ -45,3 +45,6 @@ It was not chosen. It cannot seek or pick a partition, and starts where a settin
 It also needs the topic `__share_group_state`, which this broker could not create until its own settings were changed. Without that it read nothing in 45 s.
 
 **Choice.** The limit stays. `weir recount` does not fall back on results, since it is their audit. Its refusal names the broker's setting and `weir bill`.
+
+**Checked a third time,** in the bytecode of Kafka 4.4's `ReplicaManager`. Both places that make a `DelayedRemoteFetch` give it the broker's `remote.fetch.max.wait.ms`.
+That leaves three ways to pass the case. Changing that setting, or creating the share groups' internal topic, alters a cluster that is not Weir's. Answering from results is `weir bill`, and no recount.

@@ -68,5 +68,4 @@ Each of these still missed input in every window after 80 s, in three runs or mo
 
 The check of promises at `f5008537` also found input unread on very small nodes, which may be related. `ec73d290` passed twice, in 69 and 79 s, so look after it: `435869c1`, which changed when recounts run, is the first suspect.
 
-That case is now a test of its own that is expected to fail (QUOTA-3). It judges the five windows that end about 45 s after the quota is learnt, since a wait of two minutes passed now and then.
-It no longer checks the quota that is named. When this is fixed, run the first test on both kinds of topic again.
+A trace of each fetch later found [three causes](bug-trailing-under-quota.md), and they are fixed.

@@ -25,7 +25,7 @@ Every scenario showed what it must. Of all bounds 99.86% held, no result was los
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
 | P59 | `sources-and-table` | One window of one campaign went to its old owner, in the result and in the exact recount | Probably a deposed leader's word for the topic's end | New, and [since fixed](bug-stale-table-row.md) |
-| P25 | `burst-small` | With no fault, 8 of 18 judged windows had 1 to 11% of their input unread, for both queries. They were on time, flagged and recounted | Not traced | New, and [open](../docs/known-issues.md#seen-once-with-no-test) |
+| P25 | `burst-small` | With no fault, 8 of 18 judged windows had 1 to 11% of their input unread, for both queries. They were on time, flagged and recounted | Not traced | New, and since [fixed](bug-room-at-a-close.md) |
 | P29 | `lost-ledger` | The one judged window was 147 ms late, and marked. It did come before the backlog | Not traced. It closed 11 s after three nodes of 0.08 core were started on a backlog of 42 s | New in this scenario |
 | P28 | `slow` | At 700 kbit/s, one shard of one window came 7.3 s after its close. Four more windows were marked late, at 1.8 to 2.8 s; three of those were too crowded to judge | A commit timed out 30 s after the links slowed, and the shard moved | The known issue, milder than before. It is still more than the limit allows |
 | P3, P39 | `power-input` | Kafka lost 17,183 events. Five windows that lost none were given up: three empty ones in the outages, and the two in which input resumed | The input is not flushed | A [limit](../docs/limits.md#input), as before |
