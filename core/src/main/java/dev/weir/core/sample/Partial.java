@@ -167,6 +167,11 @@ public final class Partial {
         .orElse(this);
   }
 
+  /** The same sums, as if other offsets had held the same events. */
+  public Partial withHeader(Header other, List<SampledRange> itsRanges) {
+    return new Partial(other, counts, itsRanges, share, sums);
+  }
+
   /** Only what it says of offsets and counts, which takes little memory. */
   public Partial withoutSums() {
     return new Partial(header, counts, ranges, new Share(share.invalid(), 0, new byte[0], false));

@@ -1,5 +1,14 @@
 package dev.weir.lab.bench;
 
+import dev.weir.engine.JobManifest;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import dev.weir.kafka.produce.ReadyBatchWriter;
+import dev.weir.engine.block.ResultSender;
+import dev.weir.engine.block.ResultLayout;
+import dev.weir.engine.merge.ResultParts;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.SampledRange;
+import picocli.CommandLine.ParameterException;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Merger;
@@ -25,18 +34,17 @@ import picocli.CommandLine.Spec;
 
 /**
  * {@code weir bench groups}. One thread plays every part, and times are its CPU, without the
- * collector's.
+ * collector's. Only two readers scan. Any others send copies of what those found.
  */
 @Command(
     name = "groups",
     showDefaultValues = true,
-    description = "Time the path from events to merged rows with many groups, without Kafka.")
+    description = "Time the path from events to compressed rows with many groups, without Kafka.")
 final class ManyGroupsCostCommand implements Runnable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long FIRST_WINDOW_MS = 1_800_000_000_000L;
   private static final long LAG_MS = 1000;
-  private static final int READERS = 2;
-  private static final int PARTITIONS = 400;
+  private static final int SCANNERS = 2;
   private static final int PARTIALS_IN_A_WINDOW = 3;
   private static final int BLOCKS_IN_A_PARTIAL = 7;
   private static final int BATCH_EVENTS = 500;
@@ -48,6 +56,15 @@ final class ManyGroupsCostCommand implements Runnable {
 
   @Option(names = "--events", description = "In a window.")
   int events = 4_000_000;
+
+  @Option(names = "--readers", description = "An even number. They share the events.")
+  int readers = 2;
+
+  @Option(names = "--partitions", description = "For each reader.")
+  int partitionsEach = 200;
+
+  @Option(names = "--unkeyed", description = "The share of events that have no key.")
+  double unkeyed;
 
   @Option(names = "--shards", description = "Each has one merger.")
   int shards = 8;
@@ -67,56 +84,65 @@ final class ManyGroupsCostCommand implements Runnable {
   @Option(names = "--compose", description = "Also compose such windows: ${COMPLETION-CANDIDATES}.")
   ComposerCost.Windows compose;
 
-  private final long[] positions = new long[PARTITIONS];
   private final List<BatchScanner> scanners = new ArrayList<>();
   private final List<Merger> mergers = new ArrayList<>();
   private CompiledJob compiled;
   private ComposerCost composer;
   private ZipfBatches input;
   private LatestSamplePlans plans;
+  private long[] positions;
   private long partialId;
 
   // Of the window in hand.
   private long scanNs;
   private long finishNs;
   private long addNs;
+  private long addAfterEndNs;
   private long cells;
   private long bytes;
 
   @Override
   public void run() {
+    if (readers < SCANNERS || readers % SCANNERS != 0) {
+      throw new ParameterException(spec.commandLine(), "--readers must be 2, 4, 6 or so on");
+    }
     compiled = new CompiledJob(compose == null ? SimulatedJobs.pacing(95) : compose.job());
     composer = new ComposerCost(compiled, shards, FIRST_WINDOW_MS);
-    input = new ZipfBatches(groups, events, BATCH_EVENTS);
+    input = new ZipfBatches(groups, eventsScanned(), BATCH_EVENTS, unkeyed);
+    positions = new long[SCANNERS * partitionsEach];
     plans = new LatestSamplePlans(compiled, shards);
     int room = (int) (((long) roomMb << 20) / WindowRoom.BYTES_PER_UNIT);
     for (int shard = 0; shard < shards; shard++) {
       var settings = new Merger.Settings(shard, false, room, Integer.MAX_VALUE);
       var ledger = PublicationLedger.startingAt(FIRST_WINDOW_MS);
-      mergers.add(new Merger(compiled, settings, ledger, PARTITIONS, 0));
+      mergers.add(new Merger(compiled, settings, ledger, readers * partitionsEach, 0));
     }
-    while (scanners.size() < READERS) {
+    while (scanners.size() < SCANNERS) {
       var decoder = Decoders.of(compiled.job());
       scanners.add(
           new BatchScanner(new BatchScanner.Setup(compiled, decoder, 1, shards, (p, o, r) -> {})));
     }
     for (int window = 0; window < windows; window++) {
       long windowMs = FIRST_WINDOW_MS + window * compiled.job().windowLengthMs();
-      scanNs = finishNs = addNs = cells = bytes = 0;
-      for (int turn = 0; turn < PARTIALS_IN_A_WINDOW * READERS; turn++) {
-        read(windowMs, turn % READERS, turn / READERS);
+      scanNs = finishNs = addNs = addAfterEndNs = cells = bytes = 0;
+      for (int turn = 0; turn < PARTIALS_IN_A_WINDOW * SCANNERS; turn++) {
+        read(windowMs, turn % SCANNERS, turn / SCANNERS);
       }
       publish(windowMs, window == windows - 1);
     }
+  }
+
+  private int eventsScanned() {
+    return events / (readers / SCANNERS);
   }
 
   private void read(long windowMs, int reader, int partial) {
     BatchScanner scanner = scanners.get(reader);
     long[] from = positions.clone();
     finishNs += time(() -> scanner.begin(windowMs, 1 << 24, plans));
-    int batches = events / BATCH_EVENTS / READERS / PARTIALS_IN_A_WINDOW + 1;
+    int batches = events / BATCH_EVENTS / readers / PARTIALS_IN_A_WINDOW + 1;
     for (int n = 1; n <= batches; n++) {
-      int partition = (n * READERS + reader) % PARTITIONS;
+      int partition = (n * SCANNERS + reader) % positions.length;
       if (compose != null) {
         input.stampFrom(windowMs - LAG_MS, compiled.job().windowLengthMs());
       }
@@ -129,19 +155,37 @@ final class ManyGroupsCostCommand implements Runnable {
     }
     boolean closes = partial == PARTIALS_IN_A_WINDOW - 1;
     List<OffsetSpan> spans =
-        IntStream.range(0, PARTITIONS)
-            .filter(p -> p % READERS == reader)
+        IntStream.range(0, positions.length)
+            .filter(p -> p % SCANNERS == reader)
             .mapToObj(p -> new OffsetSpan(p, from[p], positions[p], partial == 0, closes, false))
             .toList();
     var header = new Partial.Header(++partialId, reader, windowMs, spans);
-    List<byte[]> sent = new ArrayList<>();
+    List<Partial> sent = new ArrayList<>();
     finishNs += time(() -> send(scanner.finish(header), sent));
-    for (int shard = 0; shard < shards; shard++) {
-      byte[] record = sent.get(shard);
-      Merger merger = mergers.get(shard);
-      addNs += time(() -> merger.accept(Partial.parse(record).orElseThrow(), partialId, windowMs));
-      bytes += record.length;
+    for (int copy = 0; copy < readers / SCANNERS; copy++, partialId++) {
+      for (int shard = 0; shard < shards; shard++) {
+        byte[] record = copyOf(sent.get(shard), copy).toBytes();
+        Merger merger = mergers.get(shard);
+        long ns = time(() -> merger.accept(Partial.parse(record).orElseThrow(), partialId, windowMs));
+        addNs += ns;
+        addAfterEndNs += closes ? ns : 0;
+        bytes += record.length;
+        cells += sent.get(shard).strata();
+      }
     }
+  }
+
+  /** What a reader of other partitions would have sent. */
+  private Partial copyOf(Partial partial, int copy) {
+    int shift = copy * positions.length;
+    List<OffsetSpan> spans =
+        partial.spans().stream()
+            .map(s -> new OffsetSpan(s.partition() + shift, s.from(), s.to(), s.opens(), s.closes(), false))
+            .toList();
+    long reader = partial.header().source() + (long) copy * SCANNERS;
+    return partial.withHeader(
+        new Partial.Header(partialId, reader, partial.windowMs(), spans),
+        partial.ranges().stream().map(r -> new SampledRange(r.block(), r.partition() + shift, r.read(), r.skipped())).toList());
   }
 
   private void scan(BatchScanner scanner, int partition, EventBatch batch) {
@@ -155,22 +199,36 @@ final class ManyGroupsCostCommand implements Runnable {
     }
   }
 
-  private void send(BatchScanner.Output output, List<byte[]> sent) {
-    bytes += output.samplingRecord().toBytes().length;
-    for (Partial partial : output.partials()) {
-      sent.add(partial.toBytes());
-      cells += partial.strata();
+  private void send(BatchScanner.Output output, List<Partial> sent) {
+    bytes += (long) output.samplingRecord().toBytes().length * readers / SCANNERS;
+    output.partials().forEach(Partial::toBytes);
+    sent.addAll(output.partials());
+  }
+
+  /** Writes a result as a publisher would, but to nowhere. */
+  private void write(List<byte[]> parts) {
+    var layout = ResultLayout.of(compiled.job(), JobManifest.FORMAT);
+    var sender = new ResultSender(new ReadyBatchWriter(layout.codec(), List.of(), any -> {}), layout);
+    for (byte[] part : parts) {
+      var unused = sender.send(new ProducerRecord<>("results", part));
     }
+    sender.finish();
   }
 
   private void publish(long windowMs, boolean weighs) {
     List<PublicationLedger> ledgers = new ArrayList<>();
     long closeNs = 0;
+    long blocksNs = 0;
+    long jsonNs = 0;
     double rows = 0;
     for (Merger merger : mergers) {
       closeNs += time(() -> merger.draft(windowMs));
       closeNs += time(() -> ledgers.add(merger.ledgerWith(windowMs)));
-      rows += merger.draft(windowMs).result().answers().get(0).rows().size();
+      Result result = merger.draft(windowMs).result();
+      rows += result.answers().get(0).rows().size();
+      List<byte[]> parts = new ArrayList<>();
+      blocksNs += time(() -> parts.addAll(ResultParts.of(compiled.job(), shards, result, List.of(false))));
+      jsonNs += time(() -> write(parts));
     }
     if (compose != null) {
       print("%s", composer.add(mergers.stream().map(m -> m.draft(windowMs).result()).toList()));
@@ -187,13 +245,17 @@ final class ManyGroupsCostCommand implements Runnable {
     }
     print(
         "%.0f rows of %.2f cells; reader ns an event: %.0f to scan, %.0f to send; merger ns a row:"
-            + " %.0f to add, %.0f to close, %.0f to plan; %.1f bytes a row sent",
+            + " %.0f to add (%.0f after the end), %.0f to close, %.0f for blocks, %.0f for JSON,"
+ + " %.0f to plan; %.1f bytes a row sent",
         rows,
         cells / rows,
-        scanNs / (keep * events),
-        finishNs / (keep * events),
+        scanNs / (keep * eventsScanned()),
+        finishNs / (keep * eventsScanned()),
         addNs / rows,
+        addAfterEndNs / rows,
         closeNs / rows,
+ blocksNs / rows,
+ jsonNs / rows,
         planNs / rows,
         bytes / rows);
     if (weighs) {
@@ -202,7 +264,7 @@ final class ManyGroupsCostCommand implements Runnable {
       scanners.clear();
       print(
           "Heap bytes a row at the close: %.0f in mergers, %.0f in each reader",
-          (withAll - withReaders) / rows, (withReaders - heapBytes()) / rows / READERS);
+          (withAll - withReaders) / rows, (withReaders - heapBytes()) / rows / SCANNERS);
     }
   }
 

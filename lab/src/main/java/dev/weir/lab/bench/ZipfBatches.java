@@ -21,6 +21,7 @@ final class ZipfBatches implements EventBatch {
   private final SplittableRandom random = new SplittableRandom(1);
   private final long groups;
   private final long eventsInWindow;
+  private final double unkeyedShare;
   private final byte[] buffer;
 
   /** Where each key and each value begins, and then where the last value ends. */
@@ -31,7 +32,8 @@ final class ZipfBatches implements EventBatch {
   private long made;
   private long baseOffset;
 
-  ZipfBatches(int groups, int eventsInWindow, int eventsInBatch) {
+  ZipfBatches(int groups, int eventsInWindow, int eventsInBatch, double unkeyedShare) {
+    this.unkeyedShare = unkeyedShare;
     this.groups = groups;
     this.eventsInWindow = eventsInWindow;
     buffer = new byte[eventsInBatch * MOST_EVENT_BYTES + Decoder.PADDING];
@@ -57,7 +59,8 @@ final class ZipfBatches implements EventBatch {
       boolean isClick = random.nextInt(100) == 0;
       String type = isClick ? "click" : "impression";
       int cost = isClick ? 0 : (int) Math.min(1e6, 1500 * Math.exp(random.nextGaussian()));
-      put(2 * i, campaign + "|" + region + "|" + type);
+      boolean hasKey = unkeyedShare == 0 || random.nextDouble() >= unkeyedShare;
+      put(2 * i, !hasKey ? "" : campaign + "|" + region + "|" + type);
       String time = spanMs == 0 ? "" : ",\"ts\":" + (fromMs + random.nextLong(spanMs));
       String names = "{\"campaign_id\":\"" + campaign + "\",\"region\":\"" + region;
       put(2 * i + 1, names + "\",\"type\":\"" + type + "\",\"cost_micros\":" + cost + time + "}");
@@ -119,7 +122,7 @@ final class ZipfBatches implements EventBatch {
 
       @Override
       public int keyLength() {
-        return valueStart() - keyStart();
+        return valueStart() == keyStart() ? -1 : valueStart() - keyStart();
       }
 
       @Override
