@@ -97,6 +97,15 @@ public record HeapBudget(
     return cutToFit(share, uses, Math.max(leastBytes, besideComposersBytes));
   }
 
+  /**
+   * What mergers may hold of partials beyond their share. A node that does not read has room left
+   * over, and the partials of many readers are several times as large as their sums.
+   */
+  public long spareBytesForPartials(Job job) {
+    long leftBytes = Math.max(0, usableBytes() - totalBytes(job));
+    return reads ? 0 : Math.min(leftBytes / 2, HeapShare.READERS_STRATA.of(sharedBytes()));
+  }
+
   /** The most that all of the node's tables take at once. */
   public long totalBytes(Job job) {
     return gatewayBytes()

@@ -119,6 +119,11 @@ public record NodeContext(
     return manifest.isForeign(record);
   }
 
+  /** As {@link HeapBudget#spareBytesForPartials}. */
+  public long spareHeapForPartials() {
+    return heap.spareBytesForPartials(history.get().outline(history.get().latest()));
+  }
+
   /** What a use may take of the heap, beside all that the job's latest version needs. */
   public long heapFor(HeapShare share) {
     return heap.bytes(share, history.get().outline(history.get().latest()));

@@ -94,6 +94,28 @@ public final class SumColumn implements StateColumn {
     return count;
   }
 
+  /** Replaces its first groups with so many as {@link #write} wrote. */
+  public void read(int count, WireReader in) {
+    in.numbers(sums, count);
+    wraps = null;
+    for (int i = in.flag() ? 0 : count; i < count; i++) {
+      wrap(i, in.number());
+    }
+  }
+
+  /** Adds the first groups of another column, each to the group that has its place in a list. */
+  public void mergeFirst(int[] groups, int count, SumColumn other) {
+    add(groups, other.sums, count);
+    for (int i = 0; other.wraps != null && i < count; i++) {
+      wrap(groups[i], other.wraps[i]);
+    }
+  }
+
+  /** A sum that is known to fit in a long, as a count or a single value does. */
+  public long units(int group) {
+    return sums[group];
+  }
+
   /** A sum, rounded if it is over 2^53. */
   public double value(int group) {
     return (double) sums[group] + 0x1p64 * (double) wrapsOf(group);

@@ -4,6 +4,7 @@ import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.OffsetSpan.Doubt;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,9 +23,15 @@ final class DisjointPartials {
   private final Set<Integer> lossy;
   private final Set<Partial> partials = new LinkedHashSet<>();
   private final Map<Integer, List<OffsetSpan>> spans = new HashMap<>();
+
+  // The partitions that {@link #isWhole} has answered for since the last partial, and its answers.
+  private final BitSet judged = new BitSet();
+  private final BitSet whole = new BitSet();
+
   private long offsets;
   private long skipped;
   private long edges;
+  private boolean hasDoubts;
 
   /**
    * In a partition that lost input, the window's start and end are not compared. Only overlapping
@@ -73,10 +80,12 @@ final class DisjointPartials {
       }
     }
     partials.add(partial);
+    judged.clear();
     skipped += partial.counts().unopened().events();
     for (OffsetSpan span : partial.spans()) {
       spans.computeIfAbsent(span.partition(), p -> new ArrayList<>()).add(span);
       offsets += span.length();
+      hasDoubts |= span.doubt() != Doubt.NONE;
       edges += (span.opens() ? 1 : 0) + (span.closes() ? 1 : 0);
     }
     return true;
@@ -124,6 +133,9 @@ final class DisjointPartials {
 
   /** Whether all that says where a partition's window begins is that the log begins there. */
   boolean followsDeleted(int partition) {
+    if (!hasDoubts) {
+      return false;
+    }
     List<OffsetSpan> opening = spansOf(partition).stream().filter(OffsetSpan::opens).toList();
     return !opening.isEmpty()
         && opening.stream().allMatch(span -> span.doubt() == Doubt.FOLLOWS_DELETED);
@@ -131,10 +143,19 @@ final class DisjointPartials {
 
   /** Whether a stamp from the future closed a partition's window. */
   boolean wasClosedEarly(int partition) {
-    return spansOf(partition).stream().anyMatch(span -> span.doubt() == Doubt.CLOSED_EARLY);
+    return hasDoubts
+        && spansOf(partition).stream().anyMatch(span -> span.doubt() == Doubt.CLOSED_EARLY);
   }
 
   boolean isWhole(int partition) {
+    if (!judged.get(partition)) {
+      judged.set(partition);
+      whole.set(partition, coversExtent(partition));
+    }
+    return whole.get(partition);
+  }
+
+  private boolean coversExtent(int partition) {
     PartitionWindowOffsets extent = extent(partition);
     long covered = 0;
     for (OffsetSpan span : spansOf(partition)) {

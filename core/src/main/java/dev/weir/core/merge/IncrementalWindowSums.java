@@ -80,13 +80,18 @@ final class IncrementalWindowSums {
 
   /** Whether {@link #take} would have nothing left to add. */
   boolean hasAdded(long ofWindowMs, List<Partial> chosen) {
-    return sums != null
-        && ofWindowMs == windowMs
-        && Set.copyOf(chosen).equals(Set.copyOf(sums.partials()));
+    return holds(ofWindowMs) && Set.copyOf(chosen).equals(Set.copyOf(sums.partials()));
   }
 
   void forget(long ofWindowMs) {
-    sums = ofWindowMs == windowMs ? null : sums;
+    if (holds(ofWindowMs)) {
+      spare = Optional.of(sums.table()).filter(WindowStrata::hasTail);
+      sums = null;
+    }
+  }
+
+  boolean holds(long ofWindowMs) {
+    return sums != null && ofWindowMs == windowMs;
   }
 
   /**
@@ -94,10 +99,12 @@ final class IncrementalWindowSums {
    * chosen.
    */
   WindowSums take(long ofWindowMs, List<Partial> chosen) {
-    boolean carriesOn =
-        sums != null && ofWindowMs == windowMs && Set.copyOf(chosen).containsAll(sums.partials());
+    boolean carriesOn = holds(ofWindowMs) && Set.copyOf(chosen).containsAll(sums.partials());
+    if (!carriesOn) {
+      forget(ofWindowMs);
+    }
     WindowSums all = carriesOn ? sums : emptySums();
-    forget(ofWindowMs);
+    sums = carriesOn ? null : sums;
     chosen.stream().filter(partial -> !carriesOn || !added.has(partial)).forEach(all::add);
     lastTailStrata = all.table().tailStrata();
     return all;

@@ -100,6 +100,7 @@ public final class Merger {
   private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
   private final AwaitedPartials awaited = new AwaitedPartials();
 
+  private final PartialSlabs slabs = new PartialSlabs();
   private PublicationLedger ledger;
   private SumsSpool spool = SumsSpool.NONE;
   private IntPredicate isByArrival = partition -> false;
@@ -245,16 +246,30 @@ public final class Merger {
     if (windowMs > replacedMs) {
       inputHas(partial.header().partitions());
     }
-    Partial held = spills(partial) ? partial.withSumsIn(spool::add) : partial;
+    Partial held = hold(partial);
     boolean isNew = pending(windowMs).add(held, offset, partitions);
     pending(windowMs).heardMs = nowMs;
     bytesHeld += isNew ? held.bytes() : 0;
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
-    } else if (isNew && windowMs <= schedule.windowOf(nowMs)) {
+    }
+    boolean isLive = !schedule.isLate(windowMs, nowMs) && windowMs <= schedule.windowOf(nowMs);
+    if (isNew && (isLive || running.holds(windowMs))) {
       learner.catchUp();
       running.offer(windowMs, pending(windowMs).partials());
     }
+  }
+
+  private Partial hold(Partial partial) {
+    if (spills(partial)) {
+      return partial.withSumsIn(spool::add);
+    }
+    PendingWindow window = pending(partial.windowMs());
+    if (window.bytes < PartialSlabs.WORTHWHILE_BYTES || !window.wants(partial, partitions)) {
+      return partial;
+    }
+    learner.catchUp(); // It may still need what is in the free slabs.
+    return partial.withSumsCopiedBy(bytes -> slabs.hold(partial.windowMs(), bytes));
   }
 
   /**
@@ -654,6 +669,7 @@ public final class Merger {
         PendingWindow window = pending.remove(windowMs);
         running.forget(windowMs);
         bytesHeld -= window.bytes;
+        slabs.release(windowMs);
         long previousMs = windowMs - schedule.windowLengthMs();
         if (window.draft != null && !committed.has(previousMs)) {
           pending(previousMs).precedes(window.draft.decision().used());

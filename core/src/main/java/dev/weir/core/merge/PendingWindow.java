@@ -41,6 +41,9 @@ final class PendingWindow {
 
   private PartialSelection selection;
 
+  /** Whether any of its edges is a cut. */
+  private boolean hasCuts;
+
   /** The number of partitions for which {@link #finished} was worked out; negative if stale. */
   private int finishedFor = -1;
 
@@ -75,17 +78,21 @@ final class PendingWindow {
     this.edgesAreCuts = edgesAreCuts;
   }
 
-  /**
-   * Returns whether it keeps the partial. A finished window keeps only partials that report a loss.
-   */
-  boolean add(Partial partial, long offset, int partitions) {
+  /** Whether a partial is new. A finished window wants only those that report a loss. */
+  boolean wants(Partial partial, int partitions) {
     boolean needless =
         finishedFor == partitions
             && finished
             && partial.spans().stream().noneMatch(span -> span.lossy() || span.voidsWindow());
-    if (needless || offsetsById.putIfAbsent(partial.header().id(), offset) != null) {
+    return !needless && !offsetsById.containsKey(partial.header().id());
+  }
+
+  /** Returns whether it keeps the partial. */
+  boolean add(Partial partial, long offset, int partitions) {
+    if (!wants(partial, partitions)) {
       return false;
     }
+    offsetsById.put(partial.header().id(), offset);
     partials.add(partial);
     partial.spans().stream()
         .filter(OffsetSpan::closes)
@@ -136,17 +143,18 @@ final class PendingWindow {
   }
 
   private void take(Map<Integer, LeaderWindowOffsets> found) {
-    found.forEach(
-        (partition, told) -> {
-          if (told.equals(edges.put(partition, told))) {
-            return;
-          }
-          if (partials.stream().anyMatch(this::reachesPastCut)) {
-            partialsChanged();
-          } else if (!cover().isWhole(partition)) {
-            draft = null;
-          }
-        });
+    boolean hasNewCut = false;
+    for (var each : found.entrySet()) {
+      int partition = each.getKey();
+      if (!each.getValue().equals(edges.put(partition, each.getValue()))) {
+        hasNewCut |= edgesAreCuts.test(partition);
+        draft = draft != null && cover().isWhole(partition) ? draft : null;
+      }
+    }
+    hasCuts |= hasNewCut;
+    if (hasNewCut && partials.stream().anyMatch(this::reachesPastCut)) {
+      partialsChanged();
+    }
   }
 
   /** Takes what its predecessor's result knew of each partition, which may be nothing. */
@@ -177,7 +185,7 @@ final class PendingWindow {
 
   /** Its reader withdraws such a partial, but may be too late, or gone. */
   private boolean reachesPastCut(Partial partial) {
-    return !edges.isEmpty() && partial.spans().stream().anyMatch(this::reachesPastCut);
+    return hasCuts && partial.spans().stream().anyMatch(this::reachesPastCut);
   }
 
   private boolean reachesPastCut(OffsetSpan span) {

@@ -19,6 +19,8 @@ final class TailBlocks implements GroupColumn {
   private static final int EARLIER = 3;
   private static final int COLUMNS = 4;
 
+  private static final int CELLS_LOADED_AHEAD = 64;
+
   private final int terms;
   private final SkippedBlockEstimateCodec worth = new SkippedBlockEstimateCodec();
 
@@ -28,6 +30,10 @@ final class TailBlocks implements GroupColumn {
   private int[] lastCells = {};
   private int[] cells = {};
   private int cellCount;
+
+  /** Written only so that the compiler cannot drop the loads that bring strata into the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   TailBlocks(int terms) {
     this.terms = terms;
@@ -51,12 +57,28 @@ final class TailBlocks implements GroupColumn {
     lastCells = FlatArrays.reserve(lastCells, strata);
   }
 
+  /** Adds the blocks of a run of a partial's cells, given the stratum of each. */
+  void add(int[] strata, int from, int to, WireReader in, int place, double[] oddsByBlock) {
+    cells = FlatArrays.reserve(cells, COLUMNS * (cellCount + 1 + to - from));
+    for (int first = from; first < to; first += CELLS_LOADED_AHEAD) {
+      int end = Math.min(to, first + CELLS_LOADED_AHEAD);
+      long sum = 0;
+      for (int cell = first; cell < end; cell++) {
+        sum += lastCells[strata[cell]] + Double.doubleToRawLongBits(variance(strata[cell], 0));
+      }
+      touched = sum;
+      for (int cell = first; cell < end; cell++) {
+        addCell(strata[cell], in, place, oddsByBlock);
+      }
+    }
+  }
+
   /**
    * Adds the blocks of one cell. A block that was worth y, at odds a, adds a·y to the estimate and
    * a(a + 1)·y² to the variance. Nothing is taken off for what was to be expected, which is right
    * for a stratum that most blocks lack, and cautious for any other.
    */
-  void add(int stratum, WireReader in, int place, double[] oddsByBlock) {
+  private void addCell(int stratum, WireReader in, int place, double[] oddsByBlock) {
     in.shortReal();
     int length = in.count();
     if (length == 0) {
@@ -78,7 +100,6 @@ final class TailBlocks implements GroupColumn {
 
   private void link(int stratum, int place, int start, int length) {
     int at = COLUMNS * ++cellCount;
-    cells = FlatArrays.reserve(cells, at + COLUMNS);
     cells[at + PLACE] = place;
     cells[at + START] = start;
     cells[at + LENGTH] = length;
@@ -105,6 +126,12 @@ final class TailBlocks implements GroupColumn {
   public void retain(int[] kept) {
     FlatArrays.retain(sums, 2 * terms, kept);
     FlatArrays.retain(lastCells, 1, kept);
+  }
+
+  @Override
+  public void clear() {
+    retain(new int[0]);
+    cellCount = 0;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.weir.core.merge;
 import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.NameColumns;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BreakdownRowReservoir.Capacity;
@@ -36,8 +35,6 @@ final class WindowStrata {
   /** A shard's bounds need at least this many to learn from. */
   private static final int FEWEST_FIRST_COMERS = 512;
 
-  private static final int NAMES_IN_A_BLOCK = 64;
-
   /** What the groups of evicted strata have lost, by query. Empty until any is evicted. */
   final List<EvictedAmounts> evicted = new ArrayList<>();
 
@@ -50,6 +47,7 @@ final class WindowStrata {
   private final StratumToGroupCache groupCache;
   private final Optional<QueryGroupShare> share;
   private final GroupDictionary names;
+  private final PlainCellReader reader;
 
   /** By query. Each is brought up to date when it is asked for. */
   private final List<StratumGroups> groups;
@@ -91,11 +89,18 @@ final class WindowStrata {
                     compiled.outputs().stream()
                         .map(output -> new StratumGroups(compiled, output))
                         .toList());
+    reader = spare.map(old -> old.reader).orElseGet(() -> new PlainCellReader(compiled));
+    reader.forgetNumbers();
     names.clear();
     groups.forEach(StratumGroups::clear);
     plain.clear();
     Arrays.fill(places, 0);
-    blocks = new TailBlocks(compiled.terms().size());
+    blocks =
+        spare
+            .filter(old -> old.hasBlocks)
+            .map(old -> old.blocks)
+            .orElseGet(() -> new TailBlocks(compiled.terms().size()));
+    blocks.clear();
     rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
     names.add(Stratum.OVERFLOW.name());
     names.add(new byte[] {GroupNames.NULL, GroupNames.NULL});
@@ -161,40 +166,31 @@ final class WindowStrata {
   }
 
   private void addColumns(int count, WireReader in, Partial partial, int place) {
-    int[] strata = numbersOf(new NameColumns.Speller(compiled.job().strata().size(), in), count);
+    int[] strata =
+        share.isEmpty() ? reader.read(count, in, names) : reader.readFolded(count, in, this::fold);
     reserve();
-    PlainSums cells = PlainSums.read(compiled, count, in);
     double[] odds = TailBlocks.oddsByBlock(partial);
-    for (int i = 0; i < count; i++) {
-      if (!isInTail(strata[i]) || studied.size() - FIRST < firstComers) {
-        study(strata[i]).add(cells, i, in, partial, place);
-        strata[i] = UNWANTED;
-      } else if (odds.length > 0) {
-        blocks.add(strata[i], in, place, odds);
+    for (int from = 0; from < count; ) {
+      int cell = studied.size() - FIRST < firstComers ? from : nextInHead(strata, from, count);
+      if (odds.length > 0) {
+        blocks.add(strata, from, cell, in, place, odds);
       }
+      if (cell < count) {
+        study(strata[cell]).add(reader.cells, cell, in, partial, place);
+        strata[cell] = UNWANTED;
+      }
+      from = cell + 1;
     }
-    plain.merge(strata, cells);
+    plain.merge(strata, count, reader.cells);
     fitInRoom();
   }
 
-  private int[] numbersOf(NameColumns.Speller speller, int count) {
-    int[] strata = new int[count];
-    int[] starts = new int[NAMES_IN_A_BLOCK];
-    int[] lengths = new int[NAMES_IN_A_BLOCK];
-    int[] numbers = new int[NAMES_IN_A_BLOCK];
-    for (int done = 0; done < count; done += NAMES_IN_A_BLOCK) {
-      int more = Math.min(NAMES_IN_A_BLOCK, count - done);
-      byte[] block = speller.next(more, starts, lengths);
-      if (share.isEmpty()) {
-        names.addAll(block, starts, lengths, more, numbers);
-      } else {
-        for (int i = 0; i < more; i++) {
-          numbers[i] = fold(Arrays.copyOfRange(block, starts[i], starts[i] + lengths[i]));
-        }
-      }
-      System.arraycopy(numbers, 0, strata, done, more);
+  private int nextInHead(int[] strata, int from, int count) {
+    int cell = from;
+    while (cell < count && isInTail(strata[cell])) {
+      cell++;
     }
-    return strata;
+    return cell;
   }
 
   /** The stratum that has the sums for a name and its like, as far as the share wants them. */
@@ -308,6 +304,7 @@ final class WindowStrata {
     var eviction = new Eviction(compiled, this, keeping);
     int[] kept = names.retain(stratum -> stratum < FIRST || eviction.keeps(stratum));
     groups.forEach(StratumGroups::clear);
+    reader.forgetNumbers();
     plain.retain(kept);
     blocks.retain(hasBlocks ? kept : new int[0]);
     FlatArrays.retain(places, 1, kept);

@@ -2,10 +2,12 @@ package dev.weir.core.sample;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -47,29 +49,43 @@ public final class Partial {
 
   private static final int VERSION = 6;
 
+  /** Larger sums stay compressed until they are added, unless their blocks are needed again. */
+  private static final int MOST_BYTES_UNPACKED = 64 << 10;
+
   private final Header header;
   private final EventCounts counts;
   private final List<SampledRange> ranges;
-  private final Share share;
-
-  /** Gives the sums, which are the share's unless they have been moved out of memory. */
-  private final Supplier<byte[]> sums;
+  private final InvalidEvents invalidHere;
+  private final int strata;
+  private final HeldSums sums;
+  private final boolean hasLargeSum;
 
   Partial(Header header, EventCounts counts, List<SampledRange> ranges, Share share) {
-    this(header, counts, ranges, share, share::sums);
+    this(
+        header,
+        counts,
+        ranges,
+        share.invalid(),
+        share.strata(),
+        HeldSums.of(share.sums()),
+        share.hasLargeSum());
   }
 
   private Partial(
       Header header,
       EventCounts counts,
       List<SampledRange> ranges,
-      Share share,
-      Supplier<byte[]> sums) {
-    this.sums = sums;
+      InvalidEvents invalidHere,
+      int strata,
+      HeldSums sums,
+      boolean hasLargeSum) {
     this.header = header;
     this.counts = counts;
     this.ranges = ranges;
-    this.share = share;
+    this.invalidHere = invalidHere;
+    this.strata = strata;
+    this.sums = sums;
+    this.hasLargeSum = hasLargeSum;
   }
 
   /** Empty if the bytes are corrupt. The offsets are then missing, like any other gap. */
@@ -78,15 +94,26 @@ public final class Partial {
   }
 
   private static Partial read(WireReader in) {
-    return new Partial(
-        Header.read(in),
-        EventCounts.read(in),
-        in.list(SampledRange::read),
-        new Share(
-            InvalidEvents.read(in),
-            in.integer(),
-            in.compressed(),
-            in.remaining() > Integer.BYTES && in.flag()));
+    Header header = Header.read(in);
+    EventCounts counts = EventCounts.read(in);
+    List<SampledRange> ranges = in.list(SampledRange::read);
+    InvalidEvents invalid = InvalidEvents.read(in);
+    int strata = in.integer();
+    ByteBuffer packed = in.stillCompressed();
+    HeldSums sums =
+        ranges.isEmpty() && packed.remaining() > MOST_BYTES_UNPACKED
+            ? new HeldSums.InMemory(packed, true)
+            : HeldSums.of(new WireReader(packed).compressed());
+    return new Partial(header, counts, ranges, invalid, strata, sums, in.hasMore() && in.flag());
+  }
+
+  private byte[] sumsAsBytes() {
+    WireReader in = sums.read();
+    return in.bytes(in.remaining());
+  }
+
+  private Partial with(HeldSums moved) {
+    return new Partial(header, counts, ranges, invalidHere, strata, moved, hasLargeSum);
   }
 
   public byte[] toBytes() {
@@ -94,9 +121,9 @@ public final class Partial {
     header.write(out);
     counts.write(out);
     out.list(ranges, SampledRange::write);
-    share.invalid().write(out).number(share.strata()).compressed(sums.get());
+    invalidHere.write(out).number(strata).compressed(sumsAsBytes());
     // Anything more makes an older build reject the partial, and count its offsets as missing.
-    return (share.hasLargeSum() ? out.flag(true) : out).seal();
+    return (hasLargeSum ? out.flag(true) : out).seal();
   }
 
   /**
@@ -109,7 +136,7 @@ public final class Partial {
       WireWriter counts = partial.invalidHere().write(new WireWriter());
       partial.counts.write(counts);
       crc.update(counts.toBytes());
-      crc.update(partial.sums.get());
+      crc.update(partial.sumsAsBytes());
     }
     return crc.getValue();
   }
@@ -137,11 +164,11 @@ public final class Partial {
 
   /** The invalid events that are this shard's to count. */
   public InvalidEvents invalidHere() {
-    return share.invalid();
+    return invalidHere;
   }
 
   public int strata() {
-    return share.strata();
+    return strata;
   }
 
   /**
@@ -155,30 +182,31 @@ public final class Partial {
    * <p>Last come the {@link dev.weir.core.aggregate.GroupSketches} of each query that has any.
    */
   public WireReader sums() {
-    return new WireReader(sums.get());
+    return sums.read();
   }
 
   /** The same partial with its sums handed to a store, which says how to get them back. */
   public Partial withSumsIn(Function<byte[], Optional<Supplier<byte[]>>> store) {
-    var empty = new Share(share.invalid(), strata(), new byte[0], share.hasLargeSum());
-    return store
-        .apply(sums.get())
-        .map(stored -> new Partial(header, counts, ranges, empty, stored))
-        .orElse(this);
+    return store.apply(sumsAsBytes()).map(HeldSums.Stored::new).map(this::with).orElse(this);
+  }
+
+  /** The same partial, with the bytes of its sums in a copy that someone else has made. */
+  public Partial withSumsCopiedBy(UnaryOperator<ByteBuffer> copier) {
+    return with(sums.copiedBy(copier));
   }
 
   /** The same sums, as if other offsets had held the same events. */
   public Partial withHeader(Header other, List<SampledRange> itsRanges) {
-    return new Partial(other, counts, itsRanges, share, sums);
+    return new Partial(other, counts, itsRanges, invalidHere, strata, sums, hasLargeSum);
   }
 
   /** Only what it says of offsets and counts, which takes little memory. */
   public Partial withoutSums() {
-    return new Partial(header, counts, ranges, new Share(share.invalid(), 0, new byte[0], false));
+    return new Partial(header, counts, ranges, invalidHere, 0, HeldSums.NONE, false);
   }
 
   /** About how much memory it takes. */
   public int bytes() {
-    return share.sums().length + 256 + 48 * (ranges.size() + spans().size());
+    return sums.heapBytes() + 256 + 48 * (ranges.size() + spans().size());
   }
 }

@@ -34,6 +34,9 @@ public final class PlainSums implements GroupColumn {
   private int[] homes = {};
   private long[] eventsAtHome = {};
 
+  /** The column that {@link #read} has in hand. */
+  private long[] incoming = {};
+
   public PlainSums(CompiledJob compiled) {
     this.compiled = compiled;
     values = compiled.terms().stream().map(term -> new SumColumn()).toArray(SumColumn[]::new);
@@ -133,18 +136,18 @@ public final class PlainSums implements GroupColumn {
   }
 
   /** Adds the first strata of some other sums, each to the stratum that has its place in a list. */
-  public void merge(int[] strata, PlainSums other) {
-    for (int column = 0; column < states.length; column++) {
-      merge(states[column], strata, other.states[column]);
+  public void merge(int[] strata, int count, PlainSums other) {
+    for (int term = 0; term < values.length; term++) {
+      values[term].mergeFirst(strata, count, other.values[term]);
+      if (largest[term] != null) {
+        largest[term].mergeFirst(strata, count, other.largest[term]);
+      }
     }
-    for (int i = 0; i < strata.length; i++) {
+    for (int i = 0; i < extremes.length; i++) {
+      extremes[i].mergeFirst(strata, count, other.extremes[i]);
+    }
+    for (int i = 0; i < count; i++) {
       vote(strata[i], other.homes[i], other.eventsAtHome[i]);
-    }
-  }
-
-  private static void merge(StateColumn own, int[] strata, StateColumn other) {
-    for (int i = 0; i < strata.length; i++) {
-      own.merge(strata[i], other, i);
     }
   }
 
@@ -209,42 +212,62 @@ public final class PlainSums implements GroupColumn {
     out.numbers(gathered, strata.length);
   }
 
-  /** Reads so many strata as {@link #write} wrote them, and numbers them from 0. */
-  public static PlainSums read(CompiledJob compiled, int count, WireReader in) {
-    PlainSums sums = new PlainSums(compiled);
-    sums.reserve(count);
-    int[] all = new int[count];
-    for (int i = 0; i < count; i++) {
-      all[i] = i;
+  /** Replaces its first strata with so many as {@link #write} wrote. */
+  public void read(int count, WireReader in) {
+    reserve(count);
+    incoming = FlatArrays.reserve(incoming, count + 1);
+    for (SumColumn sums : values) {
+      sums.read(count, in);
     }
-    for (SumColumn column : sums.values) {
-      column.merge(all, count, in);
-    }
-    for (ExtremeColumn column : sums.extremes) {
-      column.merge(all, count, in);
-    }
-    sums.readHomes(count, in);
-    for (int term = 0; term < sums.largest.length; term++) {
-      if (sums.largest[term] != null) {
-        sums.readLargest(term, count, in);
+    for (ExtremeColumn extreme : extremes) {
+      extreme.clear();
+      for (int i = 0; i < count; i++) {
+        if (in.flag()) {
+          extreme.add(i, in.number());
+        }
       }
     }
-    return sums;
+    int withSeveral = readHomes(count, in);
+    in.numbers(incoming, withSeveral);
+    readEventsAtHome(count);
+    for (int term = 0; term < largest.length; term++) {
+      if (largest[term] != null) {
+        in.numbers(incoming, withSeveral);
+        readLargest(values[term], largest[term], count);
+      }
+    }
   }
 
-  private void readHomes(int count, WireReader in) {
+  /** Gives the number of strata that have several events. */
+  private int readHomes(int count, WireReader in) {
+    in.numbers(incoming, count);
+    int withSeveral = 0;
     for (int i = 0; i < count; i++) {
-      homes[i] = in.integer();
+      homes[i] = Math.toIntExact(incoming[i]);
+      withSeveral -= ifSeveralEvents(i);
     }
-    for (int i = 0; i < count; i++) {
-      eventsAtHome[i] = events(i) > 1 ? in.number() : (long) events(i);
+    return withSeveral;
+  }
+
+  private void readEventsAtHome(int count) {
+    for (int i = 0, next = 0; i < count; i++) {
+      int ifSeveral = ifSeveralEvents(i);
+      eventsAtHome[i] = (incoming[next] & ifSeveral) | (values[0].units(i) & ~ifSeveral);
+      next -= ifSeveral;
     }
   }
 
-  private void readLargest(int term, int count, WireReader in) {
-    for (int i = 0; i < count; i++) {
-      largest[term].add(i, events(i) > 1 ? in.number() : (long) value(i, term));
+  private void readLargest(SumColumn sums, ExtremeColumn into, int count) {
+    for (int i = 0, next = 0; i < count; i++) {
+      int ifSeveral = ifSeveralEvents(i);
+      into.set(i, (incoming[next] & ifSeveral) | (sums.units(i) & ~ifSeveral));
+      next -= ifSeveral;
     }
+  }
+
+  /** All ones or 0, in place of a branch that could not be predicted. */
+  private int ifSeveralEvents(int stratum) {
+    return (int) ((1 - values[0].units(stratum)) >> (Long.SIZE - 1));
   }
 
   public double events(int stratum) {

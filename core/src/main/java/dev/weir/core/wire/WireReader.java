@@ -2,7 +2,11 @@ package dev.weir.core.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,11 +23,28 @@ public final class WireReader {
   /** LZ4 cannot make anything shorter by more than this factor. */
   private static final int BEST_COMPRESSION = 255;
 
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
   private final byte[] bytes;
+  private final int origin;
+  private final int limit;
   private int position;
 
   public WireReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  /** Reads what remains of a buffer on the heap, and leaves its position as it is. */
+  public WireReader(ByteBuffer buffer) {
+    this(buffer.array(), buffer.arrayOffset() + buffer.position(), buffer.remaining());
+  }
+
+  private WireReader(byte[] bytes, int start, int length) {
     this.bytes = bytes;
+    origin = position = start;
+    limit = start + length;
   }
 
   /**
@@ -57,11 +78,45 @@ public final class WireReader {
   public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      byte next = bytes[skip(1)];
+      byte next = bytes[advance(1)];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return value;
       }
+    }
+  }
+
+  /**
+   * Reads a column of numbers into the start of an array. Their lengths cannot be predicted, so no
+   * branch depends on one, which makes it about three times as fast.
+   */
+  public void numbers(long[] into, int count) {
+    int done = 0;
+    int at = position;
+    long value = 0;
+    int shift = 0;
+    for (; done <= count - Long.BYTES && at <= limit - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORD.get(bytes, at);
+      if (((word & HIGH_BITS) | shift) == 0) {
+        for (int i = 0; i < Long.BYTES; i++) {
+          into[done + i] = (word >>> (Byte.SIZE * i)) & 0x7F;
+        }
+        done += Long.BYTES;
+        continue;
+      }
+      for (int i = 0; i < Long.BYTES; i++) {
+        int next = (byte) (word >>> (Byte.SIZE * i));
+        int ifMore = next >> 31;
+        value |= (next & 0x7FL) << shift;
+        into[done] = value;
+        done += 1 + ifMore;
+        value &= ifMore;
+        shift = (shift + 7) & ifMore;
+      }
+    }
+    position = at - shift / 7;
+    while (done < count) {
+      into[done++] = number();
     }
   }
 
@@ -93,7 +148,7 @@ public final class WireReader {
   }
 
   public long word() {
-    int at = skip(Long.BYTES);
+    int at = advance(Long.BYTES);
     return Integer.toUnsignedLong(intAt(at)) | (long) intAt(at + Integer.BYTES) << Integer.SIZE;
   }
 
@@ -106,18 +161,18 @@ public final class WireReader {
   }
 
   public float shortReal() {
-    return Float.intBitsToFloat(intAt(skip(Float.BYTES)));
+    return Float.intBitsToFloat(intAt(advance(Float.BYTES)));
   }
 
   /** Reads what {@link WireWriter#pair} wrote. */
   public int pair() {
-    int at = skip(2);
+    int at = advance(2);
     return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8;
   }
 
   /** Reads what {@link WireWriter#triple} wrote. */
   public int triple() {
-    int at = skip(3);
+    int at = advance(3);
     return (bytes[at] & 0xFF) | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF) << 16;
   }
 
@@ -134,7 +189,7 @@ public final class WireReader {
 
   /** The next bytes, whose number has been read already. */
   public byte[] bytes(int length) {
-    int start = skip(length);
+    int start = advance(length);
     return Arrays.copyOfRange(bytes, start, start + length);
   }
 
@@ -144,16 +199,38 @@ public final class WireReader {
     int compressedLength = count();
     byte[] value = new byte[Objects.checkIndex(length, BEST_COMPRESSION * compressedLength)];
     LZ4SafeDecompressor lz4 = LZ4Factory.fastestInstance().safeDecompressor();
-    if (lz4.decompress(bytes, skip(compressedLength), compressedLength, value, 0) != length) {
+    if (lz4.decompress(bytes, advance(compressedLength), compressedLength, value, 0) != length) {
       throw new BufferUnderflowException();
     }
     return value;
   }
 
-  /** Passes over bytes without copying them, and says where they start. */
-  public int skip(int length) {
+  /** Passes over what {@link WireWriter#compressed} wrote, and gives it as it is, with no copy. */
+  public ByteBuffer stillCompressed() {
     int start = position;
-    if (length > bytes.length - start) {
+    integer();
+    advance(count());
+    return ByteBuffer.wrap(bytes, start, position - start);
+  }
+
+  /** Passes over some bytes, and gives a reader of those alone. */
+  public WireReader part(int length) {
+    return new WireReader(bytes, advance(length), length);
+  }
+
+  /** Copies the next bytes to the start of an array. */
+  public void copyTo(byte[] into, int length) {
+    System.arraycopy(bytes, advance(length), into, 0, length);
+  }
+
+  /** Passes over bytes without copying them, and says how many came before. */
+  public int skip(int length) {
+    return advance(length) - origin;
+  }
+
+  private int advance(int length) {
+    int start = position;
+    if (length > limit - start) {
       throw new BufferUnderflowException();
     }
     position = start + length;
@@ -174,7 +251,7 @@ public final class WireReader {
   }
 
   public int remaining() {
-    return bytes.length - position;
+    return limit - position;
   }
 
   public String text() {

@@ -1,5 +1,6 @@
 package dev.weir.core.aggregate;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.wire.WireReader;
@@ -18,6 +19,7 @@ class NameColumnsTest {
   @Test
   void namesOfAnyLengthComeBackAndEachValueIsWrittenOnce() {
     NameColumns.Writer writer = new NameColumns.Writer(2);
+    var reader = new NameColumnReader(2);
     for (int count : new int[] {20_000, 1, 300}) {
       GroupNames names = new GroupNames();
       Set<String> firstValues = new LinkedHashSet<>();
@@ -32,14 +34,23 @@ class NameColumnsTest {
 
       assertThat(new WireReader(out.toBytes()).bytes())
           .isEqualTo(GroupNames.spell(List.copyOf(firstValues)));
-      var speller = new NameColumns.Speller(2, new WireReader(out.toBytes()));
+      reader.read(count, new WireReader(out.toBytes()));
       int[] start = {0};
       int[] length = {0};
       for (int i = 0; i < count; i++) {
-        byte[] spelt = speller.next(1, start, length);
+        byte[] spelt = reader.spell(new int[] {i}, 0, 1, start, length);
         assertThat(Arrays.copyOfRange(spelt, start[0], start[0] + length[0]))
             .isEqualTo(names.copyOf(i));
       }
+    }
+  }
+
+  @Test
+  void aCodeForAValueThatHasNotComeIsRejected() {
+    for (byte[] codes : new byte[][] {{0, 2}, {0, 0}, {1, 0}}) {
+      WireWriter out = new WireWriter().bytes(new byte[] {'a', GroupNames.END}).bytes(codes);
+      assertThatThrownBy(() -> new NameColumnReader(1).read(2, new WireReader(out.toBytes())))
+          .isInstanceOf(IllegalArgumentException.class);
     }
   }
 

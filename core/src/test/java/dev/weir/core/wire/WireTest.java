@@ -3,6 +3,7 @@ package dev.weir.core.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -64,5 +65,21 @@ class WireTest {
     }
     assertThat(WireReader.unseal(null)).isEmpty();
     assertThat(WireReader.unseal(new byte[4])).as("zeros, the checksum of nothing").isEmpty();
+  }
+
+  @Test
+  void aColumnOfNumbersOfAnyLengthsIsReadAtOnce() {
+    var random = new SplittableRandom(1);
+    for (int count = 0; count < 300; count++) {
+      int mostBits = count % 3 == 0 ? 8 : Long.SIZE;
+      long[] sent = random.longs(count).map(n -> n >>> (63 - random.nextInt(mostBits))).toArray();
+      WireWriter out = new WireWriter();
+      Arrays.stream(sent).forEach(out::number);
+      WireReader in = new WireReader(out.word(7).toBytes());
+      long[] read = new long[count];
+      in.numbers(read, count);
+      assertThat(read).isEqualTo(sent);
+      assertThat(in.word()).isEqualTo(7);
+    }
   }
 }

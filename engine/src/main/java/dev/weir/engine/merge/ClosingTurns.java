@@ -1,5 +1,7 @@
 package dev.weir.engine.merge;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -10,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 final class ClosingTurns {
 
   private final Semaphore turns;
+  private final Set<Thread> holders = ConcurrentHashMap.newKeySet();
   private final long longestWaitMs;
 
   /** A shard goes ahead after the longest wait, since the others may be waiting for a broker. */
@@ -19,12 +22,19 @@ final class ClosingTurns {
   }
 
   void run(Runnable closing) {
-    boolean hasTurn = awaitTurn();
+    if (awaitTurn()) {
+      holders.add(Thread.currentThread());
+    }
     try {
       closing.run();
     } finally {
-      turns.release(hasTurn ? 1 : 0);
+      leave();
     }
+  }
+
+  /** Ends this thread's turn, if it has one, since it has only to wait for a broker now. */
+  void leave() {
+    turns.release(holders.remove(Thread.currentThread()) ? 1 : 0);
   }
 
   private boolean awaitTurn() {

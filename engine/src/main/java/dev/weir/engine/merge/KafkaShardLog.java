@@ -381,6 +381,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         duesMs(decision).min().orElse(Transactions.NO_DEADLINE) - DeadlineSchedule.LATE_MARGIN_MS);
     Node asked = askForPartitionCount(null);
     var last = transaction.send(rendered.records(), pane, recorded, ledger);
+    turns.leave();
     receipts.flush();
     // Going by this time too, the replica aborts a result that was cut short, whatever the clock
     // does.

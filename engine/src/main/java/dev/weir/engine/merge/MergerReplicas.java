@@ -67,12 +67,13 @@ public final class MergerReplicas implements AutoCloseable {
     }
     long heapEach = context.heapFor(HeapShare.MERGERS) / Math.max(1, shards.size());
     int room = roomIn(heapEach / 2);
+    long forPartials = heapEach / 2 + context.spareHeapForPartials() / Math.max(1, shards.size());
     shards.forEach(
         (shard, nodes) -> {
           if (running.containsKey(shard)) {
             running.get(shard).replica().replicasAre(nodes);
           } else {
-            var settings = new Merger.Settings(shard, context.exact(), room, heapEach / 2);
+            var settings = new Merger.Settings(shard, context.exact(), room, forPartials);
             running.put(shard, start(settings, nodes));
           }
         });

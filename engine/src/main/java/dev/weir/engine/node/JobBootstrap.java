@@ -63,7 +63,9 @@ final class JobBootstrap {
   /** A producer's timestamp that is older than this does not say where a job begins. */
   private static final Duration OLDEST_BELIEVED = Duration.ofDays(31);
 
-  private static final int MOST_DEFAULT_SHARDS = 8;
+  /** A broker takes one batch of a shard at a time, and a million JSON rows are over a hundred. */
+  private static final int MOST_DEFAULT_SHARDS = 24;
+
   private static final int SESSION_TIMEOUT_MS = 1500;
   private static final int STOCK_SESSION_TIMEOUT_MS = 6000;
 

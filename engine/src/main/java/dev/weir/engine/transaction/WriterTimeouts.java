@@ -49,6 +49,7 @@ public record WriterTimeouts(
     settings.put("metadata.max.idle.ms", Integer.MAX_VALUE);
     settings.put("compression.type", "lz4");
     settings.put("linger.ms", 1000); // Until the flush, so that a result goes in one request.
+    settings.put("send.buffer.bytes", -1); // Or a large batch would take several round trips.
     settings.put("batch.size", 256 << 10);
     settings.put("max.request.size", TopicNames.LARGEST_RECORD_BYTES);
     return settings;

@@ -1,24 +1,22 @@
 package dev.weir.lab.bench;
 
-import dev.weir.engine.JobManifest;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.weir.kafka.produce.ReadyBatchWriter;
-import dev.weir.engine.block.ResultSender;
-import dev.weir.engine.block.ResultLayout;
-import dev.weir.engine.merge.ResultParts;
-import dev.weir.core.merge.Result;
-import dev.weir.core.sample.SampledRange;
-import picocli.CommandLine.ParameterException;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.merge.Result;
 import dev.weir.core.merge.WindowRoom;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SampledRange;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.block.ResultLayout;
+import dev.weir.engine.block.ResultSender;
+import dev.weir.engine.merge.ResultParts;
+import dev.weir.kafka.produce.ReadyBatchWriter;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.query.Decoders;
 import java.lang.management.ManagementFactory;
@@ -27,9 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /**
@@ -166,7 +166,8 @@ final class ManyGroupsCostCommand implements Runnable {
       for (int shard = 0; shard < shards; shard++) {
         byte[] record = copyOf(sent.get(shard), copy).toBytes();
         Merger merger = mergers.get(shard);
-        long ns = time(() -> merger.accept(Partial.parse(record).orElseThrow(), partialId, windowMs));
+        long ns =
+            time(() -> merger.accept(Partial.parse(record).orElseThrow(), partialId, windowMs));
         addNs += ns;
         addAfterEndNs += closes ? ns : 0;
         bytes += record.length;
@@ -180,12 +181,17 @@ final class ManyGroupsCostCommand implements Runnable {
     int shift = copy * positions.length;
     List<OffsetSpan> spans =
         partial.spans().stream()
-            .map(s -> new OffsetSpan(s.partition() + shift, s.from(), s.to(), s.opens(), s.closes(), false))
+            .map(
+                s ->
+                    new OffsetSpan(
+                        s.partition() + shift, s.from(), s.to(), s.opens(), s.closes(), false))
             .toList();
     long reader = partial.header().source() + (long) copy * SCANNERS;
     return partial.withHeader(
         new Partial.Header(partialId, reader, partial.windowMs(), spans),
-        partial.ranges().stream().map(r -> new SampledRange(r.block(), r.partition() + shift, r.read(), r.skipped())).toList());
+        partial.ranges().stream()
+            .map(r -> new SampledRange(r.block(), r.partition() + shift, r.read(), r.skipped()))
+            .toList());
   }
 
   private void scan(BatchScanner scanner, int partition, EventBatch batch) {
@@ -208,7 +214,8 @@ final class ManyGroupsCostCommand implements Runnable {
   /** Writes a result as a publisher would, but to nowhere. */
   private void write(List<byte[]> parts) {
     var layout = ResultLayout.of(compiled.job(), JobManifest.FORMAT);
-    var sender = new ResultSender(new ReadyBatchWriter(layout.codec(), List.of(), any -> {}), layout);
+    var sender =
+        new ResultSender(new ReadyBatchWriter(layout.codec(), List.of(), any -> {}), layout);
     for (byte[] part : parts) {
       var unused = sender.send(new ProducerRecord<>("results", part));
     }
@@ -227,7 +234,8 @@ final class ManyGroupsCostCommand implements Runnable {
       Result result = merger.draft(windowMs).result();
       rows += result.answers().get(0).rows().size();
       List<byte[]> parts = new ArrayList<>();
-      blocksNs += time(() -> parts.addAll(ResultParts.of(compiled.job(), shards, result, List.of(false))));
+      blocksNs +=
+          time(() -> parts.addAll(ResultParts.of(compiled.job(), shards, result, List.of(false))));
       jsonNs += time(() -> write(parts));
     }
     if (compose != null) {
@@ -246,7 +254,7 @@ final class ManyGroupsCostCommand implements Runnable {
     print(
         "%.0f rows of %.2f cells; reader ns an event: %.0f to scan, %.0f to send; merger ns a row:"
             + " %.0f to add (%.0f after the end), %.0f to close, %.0f for blocks, %.0f for JSON,"
- + " %.0f to plan; %.1f bytes a row sent",
+            + " %.0f to plan; %.1f bytes a row sent",
         rows,
         cells / rows,
         scanNs / (keep * eventsScanned()),
@@ -254,8 +262,8 @@ final class ManyGroupsCostCommand implements Runnable {
         addNs / rows,
         addAfterEndNs / rows,
         closeNs / rows,
- blocksNs / rows,
- jsonNs / rows,
+        blocksNs / rows,
+        jsonNs / rows,
         planNs / rows,
         bytes / rows);
     if (weighs) {
