@@ -1,6 +1,5 @@
 package dev.weir.core.aggregate;
 
-import dev.weir.core.job.Stratum;
 import dev.weir.core.wire.WireWriter;
 import java.util.stream.Stream;
 

@@ -1,7 +1,7 @@
 package dev.weir.core.aggregate;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;

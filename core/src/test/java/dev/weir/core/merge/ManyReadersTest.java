@@ -40,7 +40,8 @@ class ManyReadersTest {
       // A second draft adds up all that the merger has held.
       merger.inputWasReplaced(nth, READERS);
       Merger.Draft second = merger.draft(window(nth));
-      assertThat(second != first && second.result().answers().equals(wanted.answers())).isTrue();
+      assertThat(second.sums()).isNotSameAs(first.sums());
+      assertThat(second.result().answers().equals(wanted.answers())).isTrue();
       merger.settle(merger.ledgerWith(window(nth)), window(nth + 1));
       job.publish();
     }
