@@ -22,6 +22,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 ## Many groups
 
 - [One aggregate function, over columns](aggregate-function.md)
+- [Carrying sketches through the engine](sketches-in-the-engine.md)
 - [A million groups, from reader to merged rows](million-groups.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [Closing many groups on time](closing-many-groups.md)

@@ -161,6 +161,31 @@ class ComposedSketchesTest {
     assertThat(records.get(1).unlisted()).containsOnlyKeys("net");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.9, SKETCHED", "0.8, EXTRAPOLATED"})
+  void openWindowsOutliveAChangeOfJobUnlessItAsksForAnotherPercentile(
+      String fraction, Basis basis) {
+    String sql = SQL.formatted(HOP, "shop");
+    var before = new OrderStream(sql, true, 30, 1000, 1);
+    var after =
+        new OrderStream(sql.replace("0.9) AS dear", fraction + ") AS high"), true, 30, 1000, 1);
+    before.run(3, pane -> Reading.EXACT);
+    after.run(4, pane -> Reading.EXACT);
+    long changeMs = FIRST_PANE_MS + 3 * before.job.windowLengthMs();
+    JobVersions versions =
+        timeMs ->
+            timeMs < changeMs
+                ? new JobVersions.Version(FIRST_PANE_MS, changeMs, before.compiled)
+                : new JobVersions.Version(changeMs, Long.MAX_VALUE, after.compiled);
+    Composer composer = new Composer(versions, SHARDS);
+    before.panes.forEach(composer::add);
+
+    List<ComposedWindow> across = composer.add(after.panes.get(3));
+
+    assertThat(rowsOf(across)).isNotEmpty().allMatch(row -> row.basis() == basis);
+    assertThat(missedShare(after, across)).isLessThan(0.02);
+  }
+
   private static List<Result.Row> rowsOf(List<ComposedWindow> windows) {
     return windows.stream().flatMap(window -> window.answer().rows().stream()).toList();
   }

@@ -210,6 +210,23 @@ class SourcesTest {
     assertThat(misses).isLessThan((int) (0.05 * 3 * groups * windows));
   }
 
+  @Test
+  void aSketchSpansItsSourcesAndIsWidenedOnlyByThose() {
+    Job job =
+        job(
+            "SELECT PERCENTILE(tap, 1) AS most, APPROX_COUNT_DISTINCT(g) AS names"
+                + " FROM (SELECT g, cost AS tap FROM clicks UNION ALL SELECT g, NULL FROM wins) GROUP BY "
+                + WINDOW);
+
+    Result.Row whole = window(job, FEW, 1, 1, 1).answers().get(0).rows().get(0);
+    Result.Row withoutWins = window(job, FEW, 0, 1, 1).answers().get(0).rows().get(0);
+
+    assertThat(whole.basis()).isEqualTo(Result.Basis.SKETCHED);
+    assertThat(whole.measures()).map(Bound::estimate).containsExactly(9.0, 3.0);
+    assertThat(withoutWins.measures().get(0)).isEqualTo(whole.measures().get(0));
+    assertThat(withoutWins.measures().get(1).high()).isInfinite();
+  }
+
   private static double width(Bound bound) {
     return (bound.high() - bound.low()) / bound.estimate();
   }
