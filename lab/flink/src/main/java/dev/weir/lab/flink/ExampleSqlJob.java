@@ -33,7 +33,7 @@ enum ExampleSqlJob {
             WHERE event_type = 'view')
       GROUP BY window_start, window_end, window_time, campaign_id""",
       2000,
-      new Shape("campaign_views", List.of("campaign_id"), List.of("views"), List.of())),
+      new Shape("campaign_views", 0.95, List.of("campaign_id"), List.of("views"), List.of())),
 
   ACCESS_LOG(
       "access_log",
@@ -51,7 +51,7 @@ enum ExampleSqlJob {
       GROUP BY window_start, window_end, window_time, `section`""",
       0,
       new Shape(
-          "sections",
+          "sections", 0.95,
           List.of("section"),
           List.of("requests", "bytes_sent", "mobile", "referred"),
           List.of())),
@@ -78,12 +78,12 @@ enum ExampleSqlJob {
       GROUP BY window_start, window_end, window_time, site""",
       0,
       new Shape(
-          "traffic",
+          "traffic", 0.95,
           List.of("site", "pop"),
           List.of("requests", "megabytes"),
           List.of("hit_percent")),
       new Shape(
-          "origin_latency",
+          "origin_latency", 0.9,
           List.of("site"),
           List.of("slow"),
           List.of("mean_latency_ms", "p99_latency_ms")));
