@@ -1,5 +1,6 @@
 package dev.weir.engine.result;
 
+import dev.weir.core.merge.Result;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
@@ -128,26 +129,30 @@ public record ShardWindowRecord(
         && ResultSchedule.of(job, known).isWindow(startMs, endMs);
   }
 
-  /** The most that the groups without a row can add up to in a sum or a count. */
+  private Ceiling ceilingOf(String measure) {
+ return measure.equals(Result.Unlisted.EVENTS) ? unlistedEvents : unlisted.get(measure);
+ }
+
+ /** The most that the groups without a row can add up to in a sum or a count. */
   public double unlisted(String measure) {
-    Ceiling ceiling = unlisted.get(measure);
+    Ceiling ceiling = ceilingOf(measure);
     return ceiling == null || ceiling.high() == null ? Double.POSITIVE_INFINITY : ceiling.high();
   }
 
   /** The least that they can add up to. */
   public double leastUnlisted(String measure) {
-    Ceiling ceiling = unlisted.get(measure);
+    Ceiling ceiling = ceilingOf(measure);
     return ceiling == null || ceiling.low() == null ? 0 : Math.min(0, ceiling.low());
   }
 
   /** The most that any one of them can have. */
   public double eachUnlisted(String measure) {
-    Ceiling ceiling = unlisted.get(measure);
+    Ceiling ceiling = ceilingOf(measure);
     return ceiling == null || ceiling.each() == null ? unlisted(measure) : ceiling.each();
   }
 
   public OptionalDouble likelyUnlisted(String measure) {
-    Ceiling ceiling = unlisted.get(measure);
+    Ceiling ceiling = ceilingOf(measure);
     return ceiling == null || ceiling.likely() == null
         ? OptionalDouble.empty()
         : OptionalDouble.of(ceiling.likely());

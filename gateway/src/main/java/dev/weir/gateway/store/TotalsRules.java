@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.merge.Result;
 import dev.weir.core.compose.ComputedColumns;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
@@ -349,14 +350,9 @@ public final class TotalsRules {
     double[] allowances = noCeilings();
     boolean drawn = !summary.reasons().contains(MISSING_INPUT);
     for (int slot = 0; slot < ceilings.length; slot++) {
-      String name = measure(slot).name();
-      if (sketches.has(slot)) {
-        ceilings[slot] = summary.hasUnseen() || summary.degraded() ? NO_LIMIT : 0;
-        continue;
-      }
-      OptionalDouble likely = summary.likelyUnlisted(name);
-      double worst = Math.max(summary.unlisted(name), -summary.leastUnlisted(name));
-      double amount = unscaled(likely.orElse(worst), slot);
+      String name = sketches.has(slot) ? Result.Unlisted.EVENTS : measure(slot).name();
+OptionalDouble likely = summary.likelyUnlisted(name); double worst = Math.max(summary.unlisted(name), -summary.leastUnlisted(name));
+double amount = sketches.has(slot) ? likely.orElse(worst) : unscaled(likely.orElse(worst), slot);
       (drawn && likely.isPresent() ? allowances : ceilings)[slot] = amount;
     }
     return UnlistedAllowance.of(ceilings, allowances);
