@@ -23,6 +23,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 - [One aggregate function, over columns](aggregate-function.md)
 - [Carrying sketches through the engine](sketches-in-the-engine.md)
+- [Bounds on percentiles and distinct counts](sketch-bounds.md)
 - [A million groups, from reader to merged rows](million-groups.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [Closing many groups on time](closing-many-groups.md)
