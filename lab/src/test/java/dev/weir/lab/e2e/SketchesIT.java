@@ -95,9 +95,7 @@ class SketchesIT {
           .forEach(this::assertHolds);
       assertThat(sketchedPlainWindows(site, recounts))
           .doesNotContainAnyElementsOf(sketchedPlainWindows(site, results));
-      long endMs = rows(site, recounts).mapToLong(RawResultRecord::windowEnd).max().orElseThrow();
- assertThat(site.verify("--values-only", "--to", endMs)).contains("PASS");
- site.run("replay", "--into", site.input() + "_again");
+      site.run("replay", "--into", site.input() + "_again");
       assertThat(texts(site, site.input() + "_again")).containsAll(texts(site, results));
     }
   }

@@ -134,7 +134,7 @@ public final class ExactGroupTotals {
     ExactValues all = values.getOrDefault(firstReader(query, index), ExactValues.none());
     return new BigFraction(
         aggregate.kind() == Aggregate.Kind.DISTINCT
-            ? all.counts().size()
+            ? (double) all.distinct()
             : all.percentile(aggregate.fraction()));
   }
 

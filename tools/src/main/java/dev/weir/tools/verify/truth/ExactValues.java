@@ -1,43 +1,66 @@
 package dev.weir.tools.verify.truth;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.HashMap;
-import java.util.Map;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * How often each value came, which gives a percentile or a distinct count with no sketch.
- *
- * @param counts a text is known by 64 bits of another hash than the engine's
+ * Every value that came, which gives a percentile or a distinct count with no sketch. A text is
+ * known by 64 bits of another hash than the engine's.
  */
-record ExactValues(Map<Long, Long> counts) {
+final class ExactValues {
+  private long[] values;
+  private int size;
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  ExactValues(long[] values) {
+    this.values = values;
+    size = values.length;
+  }
 
   static ExactValues none() {
-    return new ExactValues(new HashMap<>());
+    return new ExactValues(new long[0]);
+  }
+
+  @JsonValue
+  long[] sorted() {
+    long[] sorted = Arrays.copyOf(values, size);
+    Arrays.sort(sorted);
+    return sorted;
   }
 
   void add(Object value, long times) {
     long key = value instanceof Long n ? n : Hashing.xxh3_64().hashCharsToLong(value.toString());
-    counts.merge(key, times, Long::sum);
+    int from = extend(Math.toIntExact(times));
+    Arrays.fill(values, from, size, key);
   }
 
   void absorb(ExactValues other) {
-    other.counts.forEach(this::add);
+    int from = extend(other.size);
+    System.arraycopy(other.values, 0, values, from, size - from);
+  }
+
+  /** Gives the place of the first new value. */
+  private int extend(int more) {
+    size = Math.addExact(size, more);
+    if (size > values.length) {
+      values = Arrays.copyOf(values, Math.max(size, values.length + values.length / 2));
+    }
+    return size - more;
+  }
+
+  long distinct() {
+    long[] sorted = sorted();
+    return IntStream.range(0, size).filter(i -> i == 0 || sorted[i] != sorted[i - 1]).count();
   }
 
   /** As Flink's PERCENTILE. There must be a value. */
   double percentile(double fraction) {
-    long[] sorted = counts.keySet().stream().mapToLong(value -> value).sorted().toArray();
-    long events = counts.values().stream().mapToLong(count -> count).sum();
-    double position = fraction * (double) (events - 1);
-    double before = nth(sorted, (long) position);
-    return before + position % 1 * (nth(sorted, (long) Math.ceil(position)) - before);
-  }
-
-  private double nth(long[] sorted, long position) {
-    int index = 0;
-    for (long passed = counts.get(sorted[0]); passed <= position; ) {
-      passed += counts.get(sorted[++index]);
-    }
-    return (double) sorted[index];
+    long[] sorted = sorted();
+    double position = fraction * (size - 1);
+    double before = (double) sorted[(int) position];
+    return before + position % 1 * ((double) sorted[(int) Math.ceil(position)] - before);
   }
 }
