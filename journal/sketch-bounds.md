@@ -54,6 +54,9 @@ Whatever that slot's upper bound comes to is the events that the merged sketch m
 
 `weir query` learns its odds only when it stops. It adds each round at even odds, and reweighs a copy, which gives the same bytes. It keeps a second sketch for the case that it reads everything.
 
+On one node with 0.4 CPUs, which read 13% of a burst of the CDN example's events, `weir verify` found 98.9% of 2,400 extrapolated p95s covered, 99.8% of the p99s and 100.0% of the distinct counts.
+In a second run 99.8% of 108,102 inexact totals held. The verifier first counted values in maps, which took 12 GB for 5.7 million events. With arrays it runs in a heap of 3 GB.
+
 ## Beside Flink
 
 [The benchmarks](../docs/benchmarks.md#other-jobs) have the CDN example. Flink's `PERCENTILE` is exact, and the verifier's own agrees with it. Two separate statements would have made Flink read the topic twice, so they are one union.

@@ -34,7 +34,7 @@ final class RoundSketches {
    */
   Bound of(Sketch read, Sketch drawn, Bound count) {
     Sketch all;
-    if (query.job().bounds() == Job.Bounds.WORST_CASE ) {
+    if (query.job().bounds() == Job.Bounds.WORST_CASE) {
       all = read.copy();
       all.allowForMissing((double) sample.unreadOffsets());
     } else {

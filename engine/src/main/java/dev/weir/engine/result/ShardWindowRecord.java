@@ -1,12 +1,12 @@
 package dev.weir.engine.result;
 
-import dev.weir.core.merge.Result;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.kafka.JsonRecords;
@@ -130,10 +130,10 @@ public record ShardWindowRecord(
   }
 
   private Ceiling ceilingOf(String measure) {
- return measure.equals(Result.Unlisted.EVENTS) ? unlistedEvents : unlisted.get(measure);
- }
+    return measure.equals(Result.Unlisted.EVENTS) ? unlistedEvents : unlisted.get(measure);
+  }
 
- /** The most that the groups without a row can add up to in a sum or a count. */
+  /** The most that the groups without a row can add up to in a sum or a count. */
   public double unlisted(String measure) {
     Ceiling ceiling = ceilingOf(measure);
     return ceiling == null || ceiling.high() == null ? Double.POSITIVE_INFINITY : ceiling.high();

@@ -1,6 +1,5 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.merge.Result;
 import dev.weir.core.compose.ComputedColumns;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
@@ -14,6 +13,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SourceSubset;
+import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sketch.Sketch;
@@ -351,8 +351,10 @@ public final class TotalsRules {
     boolean drawn = !summary.reasons().contains(MISSING_INPUT);
     for (int slot = 0; slot < ceilings.length; slot++) {
       String name = sketches.has(slot) ? Result.Unlisted.EVENTS : measure(slot).name();
-OptionalDouble likely = summary.likelyUnlisted(name); double worst = Math.max(summary.unlisted(name), -summary.leastUnlisted(name));
-double amount = sketches.has(slot) ? likely.orElse(worst) : unscaled(likely.orElse(worst), slot);
+      OptionalDouble likely = summary.likelyUnlisted(name);
+      double worst = Math.max(summary.unlisted(name), -summary.leastUnlisted(name));
+      double amount =
+          sketches.has(slot) ? likely.orElse(worst) : unscaled(likely.orElse(worst), slot);
       (drawn && likely.isPresent() ? allowances : ceilings)[slot] = amount;
     }
     return UnlistedAllowance.of(ceilings, allowances);

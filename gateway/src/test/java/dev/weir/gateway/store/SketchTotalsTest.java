@@ -89,7 +89,7 @@ class SketchTotalsTest {
   void missingInputWidensATotalUntilItsRecount() {
     publish(QUARTER, QUARTER + 9);
     Log.Draft lacking = draft(QUARTER + 9).missingInput().with("events_missing", 5);
- lacking.with("unlisted_events", Log.bound(0, 0, 5));
+    lacking.with("unlisted_events", Log.bound(0, 0, 5));
     store.add(withRows(lacking.commit(), QUARTER + 9, sketch -> sketch.allowForMissing(5)));
 
     GroupTotal wide = total(store, QUARTER + 10);
@@ -102,18 +102,19 @@ class SketchTotalsTest {
   }
 
   @Test
- void skippingWindowsAllowOnceForGroupsWithoutARow() {
- for (int nth = QUARTER; nth < QUARTER + 10; nth++) {
- Log.Draft skipping = draft(nth).with("events_unopened", 1000);
- skipping.with("unlisted_events", Map.of("low", 0, "high", 1000, "likely", 7));
- store.add(withRows(skipping.commit(), nth, sketch -> sketch.allowForHidden(1)));
- }
+  void skippingWindowsAllowOnceForGroupsWithoutARow() {
+    for (int nth = QUARTER; nth < QUARTER + 10; nth++) {
+      Log.Draft skipping = draft(nth).with("events_unopened", 1000);
+      skipping.with("unlisted_events", Map.of("low", 0, "high", 1000, "likely", 7));
+      store.add(withRows(skipping.commit(), nth, sketch -> sketch.allowForHidden(1)));
+    }
 
- assertThat(total(store, QUARTER + 10).bounds().get(2).high()).isBetween(29.0, 30.0);
- assertThat(span(store, QUARTER + 10).counts().estimated()).isEqualTo(10);
- }
+    assertThat(total(store, QUARTER + 10).bounds().get(2).high()).isBetween(29.0, 30.0);
+    assertThat(span(store, QUARTER + 10).counts().estimated()).isEqualTo(10);
+  }
 
- @Test void aWindowWithNoResultOpensATotal() {
+  @Test
+  void aWindowWithNoResultOpensATotal() {
     publish(QUARTER, QUARTER + 4);
     publish(QUARTER + 5, QUARTER + 10);
 

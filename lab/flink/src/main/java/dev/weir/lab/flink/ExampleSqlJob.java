@@ -51,7 +51,8 @@ enum ExampleSqlJob {
       GROUP BY window_start, window_end, window_time, `section`""",
       0,
       new Shape(
-          "sections", 0.95,
+          "sections",
+          0.95,
           List.of("section"),
           List.of("requests", "bytes_sent", "mobile", "referred"),
           List.of())),
@@ -78,12 +79,14 @@ enum ExampleSqlJob {
       GROUP BY window_start, window_end, window_time, site""",
       0,
       new Shape(
-          "traffic", 0.95,
+          "traffic",
+          0.95,
           List.of("site", "pop"),
           List.of("requests", "megabytes"),
           List.of("hit_percent")),
       new Shape(
-          "origin_latency", 0.9,
+          "origin_latency",
+          0.9,
           List.of("site"),
           List.of("slow"),
           List.of("mean_latency_ms", "p99_latency_ms")));

@@ -15,7 +15,8 @@ import org.apache.flink.types.Row;
 final class SqlResultPublisher extends TransactionalResultSink<Row> {
 
   /** What a query's results are called. Its rows are those in which its first sum is not null. */
-  record Shape(String query, double confidence, List<String> groups, List<String> sums, List<String> others)
+  record Shape(
+      String query, double confidence, List<String> groups, List<String> sums, List<String> others)
       implements Serializable {}
 
   private static final long serialVersionUID = 1;
@@ -43,7 +44,7 @@ final class SqlResultPublisher extends TransactionalResultSink<Row> {
       }
       count++;
       ObjectNode json = start("row", shape.query(), window, late, 0).put("basis", "exact");
- json.put("confidence", shape.confidence());
+      json.put("confidence", shape.confidence());
       ObjectNode group = json.putObject("group");
       shape.groups().forEach(field -> group.put(field, row.<String>getFieldAs(field)));
       for (String measure :

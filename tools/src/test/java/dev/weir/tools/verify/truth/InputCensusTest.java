@@ -181,8 +181,9 @@ class InputCensusTest {
 
     assertThat(values(truth, cdn.queries().get(0), "s", "p")).containsExactly(5, 2.5, 20);
     assertThat(values(truth, cdn.queries().get(1), "s")).containsExactly(2_000, 1, 2_980);
- byte[] saved = JsonRecords.write(truth.groups(cdn.queries().get(1)).get(List.of("s")));
- assertThat(JsonRecords.read(saved, ExactGroupTotals.class).value(cdn.queries().get(1), 2)).isEqualTo(2_980);
+    byte[] saved = JsonRecords.write(truth.groups(cdn.queries().get(1)).get(List.of("s")));
+    assertThat(JsonRecords.read(saved, ExactGroupTotals.class).value(cdn.queries().get(1), 2))
+        .isEqualTo(2_980);
   }
 
   private static ParsedEvent request(String cache, long status, Long latencyMs) {
