@@ -48,6 +48,7 @@ public final class BrokerClock implements LogClock {
   private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
   private final SuspensionDetector suspension;
+  private final Runnable wakeUp = this::wakeUp; // Made once: readers ask the time for every batch.
   private final BrokerStalls stalls = new BrokerStalls();
   private volatile long recoveredMs;
   private volatile long windowMs;
@@ -81,7 +82,7 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public long nowMs() {
-    suspension.await(this::wakeUp);
+    suspension.await(wakeUp);
     return offsetEstimator.nowMs();
   }
 

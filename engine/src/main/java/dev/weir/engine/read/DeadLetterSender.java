@@ -84,8 +84,9 @@ final class DeadLetterSender implements BatchScanner.Rejects {
     }
   }
 
+  /** This runs for every batch, and the log's time takes three readings of a clock. */
   private void keepTime() {
-    long now = context.clock().nowMs() / 1000;
+    long now = System.nanoTime() / 1_000_000_000;
     if (now != second) {
       second = now;
       sent = batchesChecked = 0;

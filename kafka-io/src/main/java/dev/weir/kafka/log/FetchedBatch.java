@@ -39,6 +39,15 @@ public final class FetchedBatch implements EventBatch {
   private final RecordIterator iterator;
   private final boolean needsBrokersStamp;
 
+  // Copied while the checksum has the header in the cache. A reader asks for them many times, and
+  // first when a whole response has gone through the cache since.
+  private final long baseOffset;
+  private final long nextOffset;
+  private final long timestampMs;
+  private final int count;
+  private final boolean isStampedByBroker;
+  private final boolean isMarker;
+
   FetchedBatch(
       DefaultRecordBatch header, ByteBuffer records, boolean visible, RecordIterator iterator) {
     this(header, records, visible, iterator, true);
@@ -55,6 +64,12 @@ public final class FetchedBatch implements EventBatch {
     this.visible = visible;
     this.iterator = iterator;
     this.needsBrokersStamp = needsBrokersStamp;
+    baseOffset = header.baseOffset();
+    nextOffset = header.nextOffset();
+    timestampMs = header.maxTimestamp();
+    count = header.countOrNull();
+    isStampedByBroker = header.timestampType() == TimestampType.LOG_APPEND_TIME;
+    isMarker = header.isControlBatch();
   }
 
   /** The same batch for windows by arrival, where it can be sound whoever stamped it. */
@@ -85,32 +100,32 @@ public final class FetchedBatch implements EventBatch {
 
   @Override
   public long baseOffset() {
-    return header.baseOffset();
+    return baseOffset;
   }
 
   @Override
   public long nextOffset() {
-    return header.nextOffset();
+    return nextOffset;
   }
 
   @Override
   public long timestampMs() {
-    return header.maxTimestamp();
+    return timestampMs;
   }
 
   @Override
   public int events() {
-    return visible ? header.countOrNull() : 0;
+    return visible ? count : 0;
   }
 
   public boolean isStampedByBroker() {
-    return header.timestampType() == TimestampType.LOG_APPEND_TIME;
+    return isStampedByBroker;
   }
 
   @Override
   public boolean isSound() {
     return (!needsBrokersStamp || isStampedByBroker())
-        && (isMarker() || header.countOrNull() == nextOffset() - baseOffset());
+        && (isMarker() || count == nextOffset() - baseOffset());
   }
 
   /** A broker corrects the offsets in a batch that is compressed, and in no other. */
@@ -134,7 +149,7 @@ public final class FetchedBatch implements EventBatch {
 
   /** Whether it is the commit or abort marker of a transaction. */
   public boolean isMarker() {
-    return header.isControlBatch();
+    return isMarker;
   }
 
   /** Whether a reader of committed records would never have been given any of its offsets. */
@@ -144,7 +159,7 @@ public final class FetchedBatch implements EventBatch {
 
   public boolean isAbortMarker() {
     return isMarker()
-        && header.countOrNull() > 0 // Compaction can leave a marker empty.
+        && count > 0 // Compaction can leave a marker empty.
         && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
   }
 
