@@ -1,0 +1,78 @@
+# Scanning the large load
+
+## The problem
+
+On [the large load](large-load.md) an event cost a reader about 1.6 µs, and forty readers need about 0.7. Sampling cannot help. A partial fills after 800,000 events,
+60% of which are in strata too small to sample, and half of the rest have no key, so they must be read to find their stratum. A third of all events begin a new stratum.
+
+Figures here are CPU from CRC to partial, for 3 million such events in memory, on a Xeon with `-XX:UseAVX=2` and JDK 25. Its neighbours moved every figure by up to 1.6 times, all stages alike.
+So stages are given in hundredths of the same run's LZ4, which did not change and took 185 to 340 ns. Each column is one run under async-profiler, and repeats differed by about 5%.
+Every build's partials had the checksums of the first.
+
+| | Before, sampling | Exact | By columns | Lean table, and blocks in partials | No limit in the loop | Floor |
+|---|--:|--:|--:|--:|--:|--:|
+| LZ4 | 100 | 100 | 100 | 100 | 100 | 30 |
+| CRC, batches and the record walk | 37 | 37 | 36 | 39 | 33 | 10 |
+| Matching shapes, and peeks | 118 | 118 | 104 | 87 | 65 | 33 |
+| Reading fields and keys | 28 | 32 | 25 | 23 | 23 | 10 |
+| Finding strata and adding | 150 | 115 | 85 | 96 | 77 | 30 |
+| Writing partials | 47 | 47 | 49 | 41 | 32 | 12 |
+| **All** | **480** | **449** | **398** | **386** | **330** | **125** |
+
+Later runs of the final build gave 327 to 364, on JDK 17 too. Side by side, three runs of each took 1,199, 1,204 and 1,317 ns before and 807, 893 and 898 after, **a ratio of 0.74**.
+The floors are computed, at 200 ns for 100: 6 cycles for each of LZ4's sequences,
+65 ns to validate, and 12 ns for each cache line that misses.
+
+## Each change
+
+- **Not sampling** (`ThroughputEstimator.gainsBySampling`). Decoding 81% cost 7% more than decoding everything, since each drawn event goes through its cell's objects.
+  With 820 campaigns, decoding 43% now costs 240 and decoding all 242. So a busy reader samples only if 45% of its events have keys and are in strata large enough.
+  The choice is recorded as it always was, so the method and replay are unchanged. Its results are exact, and need no recount.
+- **By columns.** A block is decoded into `EventColumns` before any event's turn. Keys and names are packed and hashed once (`PackedKeys`), where a new stratum's had been hashed
+  four times, and looked up in one pass (`KeyIndex`). One int says whether an event goes to a gate or to plain sums, and those are added a column at a time.
+- **One step for all of a block's events** (`ShapeTable`). No step waits for the one before, and no branch depends on a shape.
+
+  | Instructions in a step | What was in the loop | Matching |
+  |--:|---|--:|
+  | 38, one event at a time | | 104 to 110 |
+  | 63 | Three arrays of state, and dropping the events that had stopped | 100 to 102 |
+  | 47 | One array, and a test of the position against a limit | 82 to 87 |
+  | Not counted | The limit is tested between rounds | 65 to 77 |
+
+- **Partials in blocks** took writing from 48 to 36, timed alone. Short values lie in their table's slots (`ValueCoder`), names are all spelt for their shards' hashes before any is hashed,
+  and numbers are gathered and then written with no branch.
+- **A text's length comes from its match** (`FoundValue`), and is not found again. Reading fields fell from 23 to 18.
+
+| Other inputs | Before | After |
+|---|--:|--:|
+| 820 campaigns, sampling 43% | 264 | 240 |
+| A nested price, exact | 306 | 239 |
+| Hashed keys, sampling 8% | 192 | 193 |
+| The same without vectors | 240 | 235 |
+| Protobuf; many shapes | 496; 346 | 492; 352 |
+| Uncompressed batches of two, in ns: keys; none | 1,262; 1,262 | 1,286; 1,303 |
+
+## What lost, and wrong guesses
+
+- **That matching waited on latency.** The first table hid all of it and gained nothing. A core that shares its other thread is short of instruction slots, and the compiler had
+  spilled a third of the loop's variables. Only the disassembly showed that.
+- **Catching the vector's own bounds exception** in place of a limit. The matcher wraps exceptions, which a new test found at once, and hostile events could have discarded the compiled loop at will.
+- **`-Djdk.incubator.vector.VECTOR_ACCESS_OOB_CHECK=0`** took matching from 81 to 59 while the loop still spilled. It removes the checks from every vector load and store, of bytes that anyone can write, so it stays off.
+- **Room for a million strata** in place of 381,000 sends 0.25 cells an event in place of 0.35. The reader gains nothing (346 against 343), and its last partial would take about 0.2 s of the deadline.
+- **Huge pages** gave 327 against 343, and 471 against 480 before, which is within the noise.
+- **Not built.** A dictionary that outlives partials could save at most the 32 of writing them, for [the reasons that it lost before](million-groups.md). One row for a stratum's sums could save about 8.
+  Blocks that span batches were not tried, since 30 events already overlap their misses; they would help batches of under four, which still go one event at a time.
+
+## A whole node
+
+`scripts/large-load-trial --readers 1 --merger-cores 3 --set 'results: blocks' --load calm=30 --load burst=30 --load pool=400000`, with `957f7b73` and this scan side by side on the halves of a 32-core EPYC with AVX2.
+The host took 9 to 19% of the CPU away, and the brokers never delivered the million events a second.
+
+| Run | Burst, M events/s | Share of the reader's core: before; after | Burst windows within ±1%: before; after |
+|---|--:|--:|--:|
+| 1 | 0.32 to 0.39 | 0.66; 0.56 | 4 of 4; 4 of 4 |
+| 2 | 0.40 to 0.57 | 0.81; 0.67 | 2 of 4; 4 of 4 |
+| 3 | 0.61 to 0.81 | 0.97 while skipping; 0.91 | 0 of 4; 3 of 4 |
+
+In the third run the new reader took 0.38 of its core at 200,000 events/s, so each further event cost about 1.0 µs, and one in the burst 1.3 µs in all. **The aim of 0.7 is missed.**
+The scan is 2.8 times its floor, and LZ4 is now its largest stage.
