@@ -44,6 +44,9 @@ public final class SketchBounds {
 
   /** The same without the sketch. */
   public static Bound bare(Sketch sketch, Job job, Measure measure, double confidence) {
+    if (sketch instanceof PercentileSketch values && values.isComplete()) {
+      return values.boundOfComplete(measure.numerator().fraction(), measure.factor());
+    }
     Field field = job.fields().get(measure.numerator().field());
     Bound units =
         sketch instanceof PercentileSketch values

@@ -15,6 +15,8 @@ public record RationalFactor(BigInteger numerator, BigInteger denominator) {
   /** Doubles hold every whole number below this. */
   private static final double EXACT_BELOW = 0x1p53;
 
+  private static final int DOUBLE_DIGITS = 15;
+
   public RationalFactor {
     BigInteger common = numerator.gcd(denominator);
     numerator = numerator.divide(common);
@@ -52,7 +54,17 @@ public record RationalFactor(BigInteger numerator, BigInteger denominator) {
     return apply(new BigDecimal(top), new BigDecimal(bottom)).doubleValue();
   }
 
-  /** The same to 34 digits. */
+  /** The double nearest to this constant times a number of either sign. */
+  public double apply(BigDecimal number) {
+    int scale = number.scale();
+    if (number.precision() > DOUBLE_DIGITS || scale < 0 || scale > DOUBLE_DIGITS) {
+      return apply(number, BigDecimal.ONE).doubleValue();
+    }
+    double digits = number.abs().movePointRight(scale).doubleValue();
+    return number.signum() * apply(digits, Math.pow(10, scale));
+  }
+
+  /** This constant times {@code top / bottom}, to 34 digits. */
   public BigDecimal apply(BigDecimal top, BigDecimal bottom) {
     return top.multiply(new BigDecimal(numerator))
         .divide(bottom.multiply(new BigDecimal(denominator)), MathContext.DECIMAL128);

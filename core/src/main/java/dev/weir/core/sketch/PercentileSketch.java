@@ -2,8 +2,10 @@ package dev.weir.core.sketch;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.job.RationalFactor;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.math.BigDecimal;
 import java.util.function.IntToDoubleFunction;
 
 /**
@@ -16,6 +18,7 @@ import java.util.function.IntToDoubleFunction;
  */
 public final class PercentileSketch extends Sketch {
   private static final double EXACT_BELOW = 0x1p53;
+  private static final BigDecimal HALF = new BigDecimal("0.5");
 
   private SortedWeights buckets = new SortedWeights();
 
@@ -59,23 +62,19 @@ public final class PercentileSketch extends Sketch {
    * @param max the greatest, or {@code Long.MAX_VALUE}
    */
   public Bound bound(double fraction, double confidence, long min, long max) {
+    if (isComplete()) {
+      return boundOfComplete(fraction, RationalFactor.ONE);
+    }
     double floor = min == Long.MIN_VALUE ? Bound.NO_LOW : roundedDown(Math.min(min, least));
     double ceiling =
         max == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : roundedUp(Math.max(max, greatest));
     if (isEmpty()) {
-      return isComplete() ? Bound.UNDEFINED : inexact(Double.NaN, floor, ceiling);
+      return inexact(Double.NaN, floor, ceiling);
     }
-    IntToDoubleFunction lowest = bucket -> roundedDown(Math.max(least, LogBuckets.lowest(bucket)));
-    IntToDoubleFunction highest =
-        bucket -> roundedUp(Math.min(greatest, LogBuckets.highest(bucket)));
     double last = (double) buckets.total() / UNIT - 1;
     double position = fraction * last;
-    double low = valueAt(position, lowest);
-    double high = valueAt(position, highest);
-    double estimate = (low + high) / 2;
-    if (isComplete()) {
-      return new Bound(estimate, low, high);
-    } else if (Double.isInfinite(missingEvents() + hiddenEvents())) {
+    double estimate = (valueAt(position, this::lowest) + valueAt(position, this::highest)) / 2;
+    if (Double.isInfinite(missingEvents() + hiddenEvents())) {
       return inexact(estimate, floor, ceiling);
     }
     double chance = chanceArm(fraction, last + 1, ConfidenceConstants.stated(confidence));
@@ -83,8 +82,41 @@ public final class PercentileSketch extends Sketch {
     double to = position + arm(chance, fraction);
     return inexact(
         estimate,
-        from >= 0 ? valueAt(from, lowest) : floor,
-        to <= last ? valueAt(to, highest) : ceiling);
+        from >= 0 ? valueAt(from, this::lowest) : floor,
+        to <= last ? valueAt(to, this::highest) : ceiling);
+  }
+
+  /**
+   * The bound of a sketch that {@linkplain #isComplete is complete}, times a constant. The truth
+   * may lie on either end, so each is computed exactly and rounded once.
+   */
+  public Bound boundOfComplete(double fraction, RationalFactor factor) {
+    if (isEmpty()) {
+      return Bound.UNDEFINED;
+    }
+    BigDecimal position =
+        BigDecimal.valueOf(fraction).multiply(BigDecimal.valueOf(buckets.total() / UNIT - 1));
+    long whole = position.longValue();
+    BigDecimal part = position.subtract(BigDecimal.valueOf(whole));
+    int before = bucketAt((double) whole);
+    int after = bucketAt((double) (whole + 1));
+    BigDecimal low = between(lowest(before), lowest(after), part);
+    BigDecimal high = between(highest(before), highest(after), part);
+    return new Bound(
+        factor.apply(low.add(high).multiply(HALF)), factor.apply(low), factor.apply(high));
+  }
+
+  private static BigDecimal between(double before, double after, BigDecimal part) {
+    BigDecimal start = new BigDecimal(before);
+    return start.add(part.multiply(new BigDecimal(after).subtract(start)));
+  }
+
+  private double lowest(int bucket) {
+    return roundedDown(Math.max(least, LogBuckets.lowest(bucket)));
+  }
+
+  private double highest(int bucket) {
+    return roundedUp(Math.min(greatest, LogBuckets.highest(bucket)));
   }
 
   /** By how many events the draw may have moved the position, as far as the sample shows. */

@@ -3,6 +3,8 @@ package dev.weir.core.sketch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.RationalFactor;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -64,6 +66,22 @@ class SketchTest {
   }
 
   @Test
+  void anExactPercentileIsTheNearestDoubleInAnyUnit() {
+    for (int size = 1; size < 200; size++) {
+      long[] values = random.longs(size, -100, 100).sorted().toArray();
+      PercentileSketch sketch = new PercentileSketch();
+      Arrays.stream(values).forEach(sketch::add);
+      for (double fraction : new double[] {0.07, 0.9, 0.99, 1 / 3.0, 1e-20}) {
+        for (BigDecimal unit : List.of(BigDecimal.ONE, new BigDecimal("0.001"))) {
+          double truth = percentile(values, fraction).multiply(unit).doubleValue();
+          assertThat(sketch.boundOfComplete(fraction, RationalFactor.of(unit)))
+              .isEqualTo(new Bound(truth, truth, truth));
+        }
+      }
+    }
+  }
+
+  @Test
   void bucketsHoldTheirValuesToTheEndsOfALong() {
     LongStream.concat(
             LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE, 0, -1, 127, 128, -128, -129),
@@ -86,11 +104,9 @@ class SketchTest {
         assertThat(sketch.toBytes().length).isLessThanOrEqualTo(Math.min(4096, 10 + 4 * size));
         Arrays.sort(values);
         for (double fraction : new double[] {0, 0.01, 0.5, 0.95, 0.999, 1}) {
-          double position = fraction * (size - 1);
-          double before = (double) values[(int) position];
-          double after = (double) values[(int) Math.ceil(position)];
           Bound bound = bound(sketch, fraction);
-          assertThat(before + position % 1 * (after - before)).isBetween(bound.low(), bound.high());
+          assertThat(percentile(values, fraction).doubleValue())
+              .isBetween(bound.low(), bound.high());
           assertThat(bound.isWithin(0.008)).isTrue();
         }
       }
@@ -161,6 +177,13 @@ class SketchTest {
       sketch.add(DistinctSketch.hash(first + i));
     }
     return sketch;
+  }
+
+  private static BigDecimal percentile(long[] sorted, double fraction) {
+    BigDecimal position = BigDecimal.valueOf(fraction).multiply(new BigDecimal(sorted.length - 1));
+    BigDecimal before = new BigDecimal(sorted[position.intValue()]);
+    BigDecimal after = new BigDecimal(sorted[Math.min(position.intValue() + 1, sorted.length - 1)]);
+    return before.add(position.remainder(BigDecimal.ONE).multiply(after.subtract(before)));
   }
 
   private static Bound bound(PercentileSketch sketch, double fraction) {
