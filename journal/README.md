@@ -67,6 +67,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The runs on 904 machines](904-machines.md)
 - [Kestrel's whole burst](full-size.md)
 - [The large load](large-load.md)
+- [Merging behind forty readers](forty-readers.md)
 - [Scanning the large load](large-load-scan.md)
 - [When to begin skipping, and when to stop](first-skip.md)
 - [Sharing a backlog within the window](sharing-a-backlog.md)
