@@ -69,6 +69,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The large load](large-load.md)
 - [Merging behind forty readers](forty-readers.md)
 - [Scanning the large load](large-load-scan.md)
+- [From the socket to a batch's bytes](batch-cost.md)
 - [When to begin skipping, and when to stop](first-skip.md)
 - [Sharing a backlog within the window](sharing-a-backlog.md)
 
