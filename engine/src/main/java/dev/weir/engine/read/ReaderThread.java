@@ -212,7 +212,7 @@ final class ReaderThread implements WorkerThread.Task {
     outbox.pump();
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       input.exchange(0);
-      feed.scan(this::doUrgentWork);
+      feed.scan(this::doUrgentWork, this::askDuringScan);
     } else {
       input.beUnhurried(feed.isUnhurried());
       meter.waitIn(() -> input.exchange(Math.max(0, nextMs - nowMs)));
@@ -220,6 +220,11 @@ final class ReaderThread implements WorkerThread.Task {
     if (!feed.hasArrivals()) {
       input.recycle();
     }
+  }
+
+  private void askDuringScan() {
+    ask(clock.nowMs());
+    input.transfer();
   }
 
   /** Does the urgent work that must not wait for a scan to end. */

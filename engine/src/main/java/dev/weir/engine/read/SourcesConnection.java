@@ -222,6 +222,11 @@ final class SourcesConnection implements InputConnection, InputLog {
   }
 
   @Override
+  public void transfer() {
+    parts.forEach(part -> part.connection.transfer());
+  }
+
+  @Override
   public void recycle() {
     parts.forEach(part -> part.connection.recycle());
   }
