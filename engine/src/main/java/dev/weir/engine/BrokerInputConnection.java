@@ -74,11 +74,6 @@ public abstract class BrokerInputConnection implements InputConnection {
   }
 
   @Override
-  public void transfer() {
-    brokers.transfer();
-  }
-
-  @Override
   public void recycle() {
     brokers.recycle();
   }

@@ -28,9 +28,6 @@ public interface InputConnection extends AutoCloseable {
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   void exchange(long timeoutMs);
 
-  /** Sends and receives without waiting, and leaves the handlers to the next {@link #exchange}. */
-  void transfer();
-
   /** Reuses the memory of every response so far. */
   default void recycle() {}
 

@@ -30,8 +30,7 @@ import java.util.WeakHashMap;
  * <p>Fetches never wait on the broker. The scheduler waits between fetches instead, which gives few
  * and full responses, and leaves the connection free for other questions. When there is more to
  * read, the next fetch goes out before the last is scanned, so that broker and reader work at the
- * same time. A cursor that skips cannot plan that far, so its connection is asked again as soon as
- * its own response has been scanned, ahead of the other connections'. No fetch asks for more than its connection has lately carried in about a round, so a
+ * same time. No fetch asks for more than its connection has lately carried in about a round, so a
  * slow broker never holds a cursor for long. A congested connection rests while a window is
  * closing.
  */
@@ -58,7 +57,7 @@ final class FetchScheduler {
 
   private record Asked(Led led, Fetch fetch) {}
 
-  private record Arrival(Connection connection, PartitionCursor cursor, Fetch fetch, Fetched<?> fetched) {}
+  private record Arrival(PartitionCursor cursor, Fetch fetch, Fetched<?> fetched) {}
 
   private final Reader reader;
   private final CursorGroup cursorGroup;
@@ -298,7 +297,7 @@ final class FetchScheduler {
       if (fetched == null) {
         continue;
       }
-      arrivals.add(new Arrival(connection, cursor, each.fetch(), fetched));
+      arrivals.add(new Arrival(cursor, each.fetch(), fetched));
       if (fetched.outcome() == Outcome.READ) {
         cursor.sawEnd(fetched.visibleEnd(), answeredMs);
         bytes += sizes.learn(cursor.partition(), fetched.batches());
@@ -343,14 +342,12 @@ final class FetchScheduler {
   }
 
   /** See {@link InputFeed#scan}. */
-  void scan(Runnable meanwhile, Runnable askAgain) {
+  void scan(Runnable meanwhile) {
     long untilMs = log.nowMs() + LONGEST_SCAN_MS;
     // Older windows first, since their partials are waited for.
     arrivals.sort(Comparator.comparingLong(arrival -> arrival.cursor().windowMs()));
     arrivals.forEach(each -> each.cursor().setInScan(!each.fetched().batches().isEmpty()));
-    List<Arrival> all = List.copyOf(arrivals);
-    while (!arrivals.isEmpty()) {
-      Arrival arrival = arrivals.remove(0);
+    for (Arrival arrival : arrivals) {
       Fetch fetch = arrival.fetch();
       if (cursorGroup.awaits(arrival.cursor(), fetch.offset(), fetch.isSampled())
           && log.nowMs() <= untilMs) {
@@ -358,22 +355,10 @@ final class FetchScheduler {
         cursorGroup.sendDue(log.nowMs());
         meanwhile.run();
       }
-      if (arrivals.stream().noneMatch(next -> next.cursor() == arrival.cursor())) {
-        fetchedTo.remove(arrival.cursor());
-      }
-      if (isReadyAgain(arrival.connection())) {
-        askAgain.run();
-      }
     }
-    all.forEach(each -> each.cursor().setInScan(false));
-  }
-
-  /** Whether a connection could be fetching more while the other responses are scanned. */
-  private boolean isReadyAgain(Connection connection) {
-    return !line(connection).busy
-        && line(connection).moreWaits
-        && !arrivals.isEmpty()
-        && arrivals.stream().noneMatch(next -> next.connection().equals(connection));
+    arrivals.forEach(each -> each.cursor().setInScan(false));
+    arrivals.clear();
+    fetchedTo.clear();
   }
 
   private void take(Arrival arrival, Runnable meanwhile, long untilMs) {

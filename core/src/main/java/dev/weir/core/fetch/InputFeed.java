@@ -66,9 +66,8 @@ public final class InputFeed {
    * Hands all that has arrived to the reader.
    *
    * @param meanwhile run every few hundred events, so that the host can tick the reader
-   * @param askAgain run when more could be fetched. It may {@link #ask}, but must call no handler
    */
-  public void scan(Runnable meanwhile, Runnable askAgain) {
-    schedulers.forEach(scheduler -> scheduler.scan(meanwhile, askAgain));
+  public void scan(Runnable meanwhile) {
+    schedulers.forEach(scheduler -> scheduler.scan(meanwhile));
   }
 }

@@ -248,7 +248,7 @@ class CutInputLogTest {
       List<Runnable> answers = List.copyOf(log.answers);
       log.answers.clear();
       answers.forEach(Runnable::run);
-      feed.scan(() -> {}, () -> {});
+      feed.scan(() -> {});
     }
   }
 

@@ -228,7 +228,7 @@ class InputFeedTest {
       while (!answers.isEmpty()) {
         answers.remove().run();
       }
-      feed.scan(() -> {}, () -> {});
+      feed.scan(() -> {});
     }
   }
 

@@ -212,7 +212,7 @@ final class ReaderThread implements WorkerThread.Task {
     outbox.pump();
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       input.exchange(0);
-      feed.scan(this::doUrgentWork, this::askDuringScan);
+      feed.scan(this::doUrgentWork);
     } else {
       input.beUnhurried(feed.isUnhurried());
       meter.waitIn(() -> input.exchange(Math.max(0, nextMs - nowMs)));
@@ -220,11 +220,6 @@ final class ReaderThread implements WorkerThread.Task {
     if (!feed.hasArrivals()) {
       input.recycle();
     }
-  }
-
-  private void askDuringScan() {
-    ask(clock.nowMs());
-    input.transfer();
   }
 
   /** Does the urgent work that must not wait for a scan to end. */

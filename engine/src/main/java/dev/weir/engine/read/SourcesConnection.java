@@ -222,11 +222,6 @@ final class SourcesConnection implements InputConnection, InputLog {
   }
 
   @Override
-  public void transfer() {
-    parts.forEach(part -> part.connection.transfer());
-  }
-
-  @Override
   public void recycle() {
     parts.forEach(part -> part.connection.recycle());
   }

@@ -112,8 +112,6 @@ public final class BrokerClient implements AutoCloseable {
   private final Set<String> topics = new LinkedHashSet<>();
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
-  private final ArrayDeque<ClientResponse> unhandled = new ArrayDeque<>();
-  private final List<ByteBuffer> unhandledPayloads = new ArrayList<>();
   private final Set<Node> askedInDoubt = new HashSet<>();
   private final List<BooleanSupplier> deferred = new ArrayList<>();
   private Arriving handled;
@@ -412,12 +410,14 @@ public final class BrokerClient implements AutoCloseable {
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   public void exchange(long timeoutMs) {
     deferred.removeIf(BooleanSupplier::getAsBoolean);
-    failCallsToUnreachableBrokers();
-    transfer(unhandled.isEmpty() ? timeoutMs : 0);
+    boolean allSent = sendWaiting() && deferred.isEmpty();
+    long beganMs = time.hiResClockMs();
+    List<ClientResponse> responses =
+        client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds());
     long nowMs = time.hiResClockMs();
-    received.addAll(unhandledPayloads);
-    unhandledPayloads.clear();
-    for (ClientResponse response; (response = unhandled.poll()) != null; ) {
+    connections.connected().forEach(id -> connectionsMade.merge(id, 1, Integer::sum));
+    owing.values().forEach(next -> next.polledFor(nowMs - beganMs));
+    for (ClientResponse response : responses) {
       Call call = inFlight.remove(response.requestHeader().correlationId());
       handled = owing.replace(response.destination(), new Arriving(nowMs));
       if (response.hasResponse()) {
@@ -430,24 +430,9 @@ public final class BrokerClient implements AutoCloseable {
       }
     }
     handled = null;
-    closeSilentConnections(nowMs);
-  }
-
-  /** Sends and receives without waiting, and leaves the handlers to the next {@link #exchange}. */
-  public void transfer() {
-    transfer(0);
-  }
-
-  private void transfer(long timeoutMs) {
-    boolean allSent = sendWaiting() && deferred.isEmpty();
-    long beganMs = time.hiResClockMs();
-    unhandled.addAll(
-        client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds()));
-    long tookMs = time.hiResClockMs() - beganMs;
-    connections.connected().forEach(id -> connectionsMade.merge(id, 1, Integer::sum));
-    owing.values().forEach(next -> next.polledFor(tookMs));
-    selector.completedReceives().forEach(receive -> unhandledPayloads.add(receive.payload()));
+    selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
+    closeSilentConnections(nowMs);
   }
 
   /**
@@ -522,21 +507,14 @@ public final class BrokerClient implements AutoCloseable {
     received.clear();
   }
 
-  private void failCallsToUnreachableBrokers() {
-    long nowMs = time.milliseconds();
-    for (Node broker : List.copyOf(waiting.keySet())) {
-      if (client.connectionFailed(broker) && client.connectionDelay(broker, nowMs) > 0) {
-        refresh();
-        waiting.remove(broker).forEach(call -> call.handler().accept(Optional.empty()));
-      }
-    }
-  }
-
   private boolean sendWaiting() {
     long nowMs = time.milliseconds();
     for (Node broker : List.copyOf(waiting.keySet())) {
       ArrayDeque<Call> calls = waiting.get(broker);
-      if (client.ready(broker, nowMs)) {
+      if (client.connectionFailed(broker) && client.connectionDelay(broker, nowMs) > 0) {
+        refresh();
+        waiting.remove(broker).forEach(call -> call.handler().accept(Optional.empty()));
+      } else if (client.ready(broker, nowMs)) {
         Call call = calls.remove();
         ClientRequest request =
             client.newClientRequest(

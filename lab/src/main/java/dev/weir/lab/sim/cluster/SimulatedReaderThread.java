@@ -148,7 +148,7 @@ final class SimulatedReaderThread {
       cluster.mark(ExercisedEdgeCase.CLOSED_BY_IDLE_PROOF); // No block is taken before the scan.
     }
     if (scans) {
-      feed.scan(this::attend, () -> feed.ask(log.nowMs()));
+      feed.scan(this::attend);
     }
     nextAskMs = scans || heard ? 0 : nextAskMs;
     return scans || heard;
