@@ -79,8 +79,9 @@ public final class ResultJudge implements AutoCloseable {
       return reports;
     }
     // Each window is let go as soon as it is whole, since a backlog of parsed rows fills any heap.
-    for (boolean heard = true; heard; ) {
-      heard = hearTruth();
+    for (boolean heard = true; heard && reports.isEmpty(); ) {
+      hearTruth();
+      heard = false;
       for (Results results : jobs) {
         heard |= hearNews(results);
       }
@@ -114,11 +115,10 @@ public final class ResultJudge implements AutoCloseable {
     }
   }
 
-  private boolean hearTruth() {
-    var arrival = truthFollower.next();
-    arrival.ifPresent(
-        news -> news.records().forEach(record -> hear(AckedWindowSums.parse(record.value()))));
-    return arrival.isPresent();
+  private void hearTruth() {
+    for (var news = truthFollower.next(); news.isPresent(); news = truthFollower.next()) {
+      news.get().records().forEach(record -> hear(AckedWindowSums.parse(record.value())));
+    }
   }
 
   /** A million rows take one thread longer than a window to parse. */
