@@ -57,3 +57,42 @@ Readers' and mergers' paths were then rebuilt, against rigs on one machine. Two 
 
 1. Whether mergers now keep up with forty readers in the burst, and what is the next limit if they do.
 2. Why readers that skip leave 30% of their core unused. One machine does not show it, even with its loopback held to 3.5 Gbit/s. Half of the readers will run a supposed cure, beside the others.
+
+## The second run
+
+`d90ef932` on the same layout, for 86 core-hours. Its hosts were busier, and took 1.2 to 2.4 cores from one merger's machine throughout. Half of the pumps fell seconds behind in the burst.
+
+| Load | Readers | Slowest result, s | Windows with missing input | |
+|---|--:|---|---|---|
+| Large, calm | 40 | 7.4 and 6.6 while cold, then 3.0 and 3.3; one window was on time | The first of 5 | Once warm, at least 17 of the 24 shards were on time |
+| Large, burst: 33 to 37M events/s, 1.64M rows | 40 | 8.8 to 25 | 3 of 5, in one to six shards | 64 to 72% of events were read |
+| Reference, spread keys, two bursts of 40M | 24 | 1.0 to 1.3 | 0 of 8 | 58 to 60% of spend within ±1%; 98.4% of bounds held |
+
+The judge again filled its heap on the large load, now with records that it had yet to parse, and printed nothing while it was behind. So **no value of a burst of the large load has been checked at full size.**
+It now prints as it goes. It should note only the times as records come, and read them from Kafka again at its own pace.
+
+### A wrong guess: that readers wait for their link
+
+A cursor that skips cannot fetch ahead, since its next range depends on the scan. So such a reader asks all its brokers, waits, scans every answer and asks again. At 150 MB/s on a link of about 500,
+the wait would be 30%, which was just what was missing. The cure was to ask a connection again as soon as its own response had been scanned. It is in the history, as
+"Let a reader that skips fetch on one connection while it scans another's response".
+
+| | Without | With |
+|---|--:|--:|
+| One machine, loopback at 3.5 Gbit/s, three runs: the reader's share of its core | 0.98 to 0.99 | 0.99 to 1.00 |
+| The same: median bound on spend, in each of twelve windows | ±6.3 to 9.0% | ±5.9 to 15% |
+| Full size, reference load, twelve readers each: share of the core | 0.68 (0.60 to 0.71) | 0.71 (0.67 to 0.75) |
+| The same: thousands of events read a second | 862 (581 to 1,339) | 912 (686 to 1,147) |
+| Full size, large load, twenty each: the same | 625 (254 to 968) | 555 (300 to 833) |
+
+This time the core's own counters were recorded too. **It was idle for 1% of the time, with or without.** Another process had a quarter of it, presumably the network's tunnel, which is not pinned.
+The agreement with 30% was chance, and the change was taken out. In both runs, then, "24 cores" were about 17 and "40" about 31.
+
+### What is left
+
+- **The rig.** Leave readers unpinned with `--cpus 1` on machines of four cores, so that they get the core that the target counts.
+- **Readers.** An event that was read cost a median of 1,210 ns on the large load (760 to 3,240 among machines), and 770 on the reference load. The targets allow 1,000 and 600 with no slack.
+  Of the first, LZ4 is 15%, matching shapes 14%, finding strata 11% and the socket 7%. Both figures include the extra work of skipping.
+- **Mergers** used 2 to 2.7 of their four cores in the burst. Finding the names of cells was a fifth of that, collections a tenth, and looking for windows' offsets a twentieth.
+  Every shard of a window that skipped took at least 3.5 s.
+- **The cliff.** Once any reader skips, every row is extrapolated, which is both wide and slow. So the large load needs readers that never skip, and by these costs that is about 60 whole cores.
