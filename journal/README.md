@@ -363,6 +363,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 - [Other events hid a bill's invalid ones](bug-diluted-tolerance.md)
 - [A trial of `weir query`, `weir remove` and the dashboard](trial-of-query-and-remove.md)
+- [A trial of sketches, the reader by columns, compacted tables and zones](trial-of-sketches-and-reader.md)
 - [A node that starts under a spent quota gets little of it (QUOTA-2)](bug-new-node-under-quota.md)
 - [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](bug-trailing-under-quota.md)
 - [Overloaded readers lent each other the end of a window (P25)](bug-room-at-a-close.md)

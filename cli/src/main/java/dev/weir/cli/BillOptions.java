@@ -99,7 +99,8 @@ final class BillOptions {
     if (totals.stream().anyMatch(ExactTotals::hasSketches)) {
       System.err.println(
           "weir: Every event was read, but percentiles are within 0.8% and distinct counts within"
-              + " 2.6% at 95%, since they come from sketches.");
+              + " 2.6% at 95%, since they come from sketches. A percentile between a negative and"
+              + " a positive value is within 0.8% of the larger of their sizes.");
     }
     noteLeftOut(bill.leftOut());
     return BillCsv.print(bill, totals, System.out) ? 0 : 1;
