@@ -74,5 +74,21 @@ The host took 9 to 19% of the CPU away, and the brokers never delivered the mill
 | 2 | 0.40 to 0.57 | 0.81; 0.67 | 2 of 4; 4 of 4 |
 | 3 | 0.61 to 0.81 | 0.97 while skipping; 0.91 | 0 of 4; 3 of 4 |
 
-In the third run the new reader took 0.38 of its core at 200,000 events/s, so each further event cost about 1.0 µs, and one in the burst 1.3 µs in all. **The aim of 0.7 is missed.**
-The scan is 2.8 times its floor, and LZ4 is now its largest stage.
+That is 1.3 µs an event in the third run, which led to a guess that forty readers could not be enough. But stolen time had inflated it.
+On a quiet host, and with the cheaper batches of `1cffa43f` too, the brokers delivered the million, and a reader alone read it all exactly on 0.79 to 0.86 of its core, in two runs.
+At 200,000 events/s it took 0.23 to 0.31. The build before was not run on that host. **The aim of 0.7 is missed.** The scan is 2.8 times its floor, and LZ4 is now its largest stage.
+
+## Other inputs, in whole nodes
+
+These are the ratios of `1cffa43f` to `a85f4f5d`, from [the benchmarks](../docs/benchmarks.md#kinds-of-input), beside [those before](shape-matching.md) from another day.
+
+| | Before | Now | Aim |
+|---|--:|--:|--:|
+| `--exact` | 0.79 | 0.69 | 0.60 |
+| No keys | 0.80 | 0.76 | 0.60 |
+| TLS and a producer's defaults | 0.91 | 0.77 | 0.65 |
+| Spread keys | 0.94, not good | 0.85, good | 0.50 |
+| Hashed keys | 1.00 | 0.95 | 0.65 |
+
+All five aims are still missed. With hashed keys nothing that was changed matters: LZ4 is half of the scan, and the peek a sixth. The rates were not raised, so the first three
+nodes were only 52 to 73% busy, and fixed costs weigh more than they would at the limit. A nested price had a window with 94% of its groups good, on a core that was 89% busy; the cause was not sought.
