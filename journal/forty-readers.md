@@ -67,6 +67,12 @@ and twice its closing, since it led every shard. One broker and the sender share
 | 12 of 24 | None | About 25 | 4.5, 1.4, 1.0, 1.0, 1.0, 0.9 |
 | 12 of 24 | 2 | Up to 75 | **All late. The last three whole ones took 4.1, 5.7 and 4.4** |
 | 12 of 24 | 40 | About 75 | **46 s and more, with input missing and the heap nearly full.** The sender may have lagged too |
+| 12 of 24 | 2 | About 37 | **All late, by 9 s and more** |
+| 12 of 24 | 40 | About 39 | **All late, with input missing.** The heap filled again and again, with 2.1 to 2.3 GB live |
+| 12 of 24, with `-Xmn1g` | 2 | 39, falling to 24 | 8.8, 3.8, 1.4, 1.5, 2.2, 3.6 |
+
+So **a window that skips is still late behind forty readers,** as [the second run at full size](large-load.md#the-second-run) also found. The larger young generation cut young pauses
+from 8.0 to 3.5 s in the minute. That is one run each, at different loads, so the default was left alone. It is the first thing to try next.
 
 ## Wrong guesses, and what was not built
 
