@@ -5,11 +5,11 @@ import os
 import re
 import traceback
 
-from . import judge_doubts, judge_gateway, judge_results, judge_time, owners
+from . import judge_doubts, judge_gateway, judge_results, judge_sketches, judge_time, owners
 from .record import Record, load
 from .verdicts import Verdicts
 
-JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_time.ALL, *judge_gateway.ALL, *owners.ALL)
+JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_sketches.ALL, *judge_time.ALL, *judge_gateway.ALL, *owners.ALL)
 
 
 def promises():
@@ -44,6 +44,7 @@ def evidence(record):
         'windows': len(windows),
         'shedding': count(lambda head: head['events_missing'] == 0 and head['events_decoded'] < head['events'] / 2),
         'sampling': sum(any(row['basis'] == 'sampled' for row in window.rows.values()) for window in windows),
+        'sketched': sum(any(row['basis'] == 'sketched' for row in window.rows.values()) for window in windows),
         'skipping': count(lambda head: head['events_unopened']),
         'late': count(lambda head: head['late']),
         'missing': count(lambda head: 'missing_input' in head['reasons']),
