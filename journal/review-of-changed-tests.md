@@ -72,3 +72,25 @@ Both were then restored, by `GroupKeyValuesTest` and `sums-v4.bin`. The others a
 | `OpenApiTest`, `BillsIT`, `RecountsIT`, `UncertainCutsIT` | One more operation; `weir bill` must agree with `weir recount` | They only add demands |
 
 `PacedCampaignTotalTest` and the remaining ten only follow changed signatures and names.
+
+## A third review, from `a25eee66`
+
+A reader who wrote none of them read every test and judge that lost lines, the firehose's judge included. Nothing was run for it. No limit, seed or workload was eased, but two changes ask less than before.
+
+| Asks less | What still holds | What is no longer demanded |
+|---|---|---|
+| The judge of P59 (`owners.doubted`, and `lacks_owner` in the truth) | A wrong owner still breaks P59. A window that gives none must be flagged, and P13 counts its invalid events exactly | That a window gives an owner at all, from 5 s before every node is in trouble until 15 s after. That is the announced change of design, but the excuse is wider than the design: it does not ask that compaction ran, or that the overwritten value was in the campaign's partition. `TableKeeperIT` alone holds doubt to the keys and times that need it |
+| `FetchQuotaTest`, the case of QUOTA-2 | The floor of 30%, the twelve moments and the timing | That a gate does it unaided. The test now hands it the other node's quotas after 2 s. A real node gets them in `LiveInputDryRun.hearOthers`, which no test covers, and a restarted one [had only 20 to 25%](bug-new-node-under-quota.md#the-fix). So the case that first showed the bug has no test |
+
+| As strict, or stricter | Why |
+|---|---|
+| `FetchQuotaIT` | It is again, byte for byte, what it was before `a25eee66` |
+| `TableKeeperIT` | Its fault moved from the admin client to the probe, which now makes the only call that the client did. Its lookups now allow for unknown keys as a node's do |
+| `DamagedBatchIT` | Two readers became one. The marker must now get offset 0 too, and `read` goes through the `poll` that a gateway uses |
+| `LateEventsAcrossChangesTest` | "Not negative" became zero. The row that was dropped is `aLongerPaneCountsEachOnce`, which must now pass |
+| `UnusedEventsTest` | An expected failure must now pass, and a bound that only had to exist must be 4 |
+| `AggregateFunctionTest` | It has the same three kinds. A sum's expected bound moved into the test, since the method that gave it is gone. A new kind is no longer tried by itself |
+| `ReferenceTest` | Its deleted case asked that listed flags exist. `GeneratedPagesTest` asks that the whole page is what the code gives, for the same 17 commands |
+| `SqlQueryTest`, `tutorial-queries.yaml` | `PERCENTILE` is now accepted, and `LAST_VALUE` shows that refusal |
+
+The rest add cases, or follow changed signatures.
