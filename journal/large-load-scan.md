@@ -92,3 +92,20 @@ These are the ratios of `1cffa43f` to `a85f4f5d`, from [the benchmarks](../docs/
 
 All five aims are still missed. With hashed keys nothing that was changed matters: LZ4 is half of the scan, and the peek a sixth. The rates were not raised, so the first three
 nodes were only 52 to 73% busy, and fixed costs weigh more than they would at the limit. A nested price had a window with 94% of its groups good, on a core that was 89% busy; the cause was not sought.
+
+## Against Flink
+
+[The benchmarks](../docs/benchmarks.md#good-capacity) have three runs of `94598f3c`'s code for each kind of keys. Spread keys are now good in every run, and cost a fifth less than in the table below, but
+Flink's job gained as much from the decoder. Hashed keys were good on the least CPU that was offered, so the load of 2M events/s caps that figure. A smaller share should be tried.
+
+These are the runs that they replace, from before Flink had the decoder's shapes. The baseline is [Weir's first good version](baseline.md).
+
+| Keys | Run | Weir | The fastest Flink | Ratio | The baseline | Ratio |
+|---|--:|---|---|---|---|---|
+| Hashed, 41 campaigns | 1 | 1.86 | 0.45 | 4.1 | 1.35 | 1.37 |
+| | 2 | The load could not be sent | | | | |
+| | 3 | 1.72 | 0.44 | 3.9 | 1.29 | 1.33 |
+| | 4, on a faster machine | 2.22 | 0.61 | 3.6 | 1.33 | 1.67 |
+| Spread, 820 campaigns | 1 | 1.16 | 0.42 | 2.7 | 0.72 | 1.61 |
+| | 2 | **Not good** on 1.8 CPUs, the most tried | 0.38 | | Not good on 3 | |
+| | 3 | 1.18 | 0.42 | 2.8 | Not good on 3 | |
