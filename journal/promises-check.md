@@ -2,7 +2,7 @@
 
 [The check](../lab/promises/README.md) is repeated after each set of fixes, by someone who wrote none of them.
 
-| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges (52 from `f5008537`) |
+| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges (52 from `f5008537`, 56 from `94598f3c`) |
 |---|--:|--:|--:|--:|---|
 | `b3d01f95` | 11 | | 259 | 1,001 | 21: P1, P2, P3, P9, P10, P11, P14, P15, P18, P20, P21, P23, P25, P28, P39, P40, P41, P44, P45, P48, P49 |
 | `f881921f` | 2701 | 40,399,017 | 259 | 1,021 | 11: P2, P9, P10, P14, P18, P20, P21, P28, P44, P45, P49. With Kafka unflushed, P3 and P39 too |
@@ -15,6 +15,38 @@
 | `5b712094` | 2802 | 33,241,250 | 227 | 1,134 | 2, in 18 of the 31 scenarios: P24 (a false flag, since fixed), P26 (one window) |
 | `b4b9d1eb` | 2803 | 46,950,890 | 317 | 1,415 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P28 (five windows at 700 kbit/s) |
 | `f5008537` | 2901 | 50,199,663 | 324 | 1,560 | 7: P59 (a stale row of a table), P25 (unread input on very small nodes), P29 (one window), P28 (700 kbit/s), P3, P39 (unflushed input), and P1 by the judge's error |
+| `94598f3c` | 3101 | 52,083,809 | 338 | 1,639 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P25 (unread input on very small nodes). `burst` could not judge |
+
+## The run at `94598f3c`
+
+This followed sketches, the fixes to tables and quotas, and the cheaper reader and merger. All 34 scenarios ran once, longest first, with `--seed 3101 --at-once 7`. That took 17 minutes on 32 cores, at a load average of about 55.
+Finished records were judged on the same cores meanwhile. Of all bounds 99.84% held, no result was lost, repeated or revised, every recount and bill that was given was right, and replay's promise held. No promise broke for the first time.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P9, P10, P21, P45 | `broker-clocks` | One exact, unflagged result had 13,792 of 15,126 events, and totals were short for 6 s. Its recount was right | A broker's clock stepped back into a final window | A [limit](../docs/limits.md#input), as before |
+| P3, P39 | `power-input` | Kafka lost 16,339 events. Four windows that lost none were given up too | The input is not flushed | A limit, as before |
+| P25 | `burst-small` | With no fault, 2 of 18 judged windows had 3% and 1% of their input unread, for both queries. They were on time, flagged and recounted | Not traced. They were the first whole window of a burst, and the one in which it eased | Milder than before [its fix](bug-room-at-a-close.md), but not gone. A known issue |
+
+**`burst` does not count.** It broke nothing, but must show a window with under half of its events decoded, and the least was 75%. Its crowded cores sent at most 122,000 events a second of the 160,000 asked for, and readers are cheaper.
+So deep shedding with no fault was judged only on the smallest nodes, where P25 broke. The scenario needs more load for each core.
+
+**`grow-split` broke no promise, but lacked input for as long as the split lasted.** Sixteen windows in a row had 10 to 58% unread, which is about the share of the new partitions. All were on time, flagged and recounted.
+The run before had none such. This time the broker that was split off coordinated the nodes' group, and logged failed writes for it throughout. So presumably no new partition was assigned.
+No node logged a rescue until the split healed, and then all three rescued new partitions. Why they did not sooner was not traced, and no older build was run beside it.
+
+**Tables.** P58 and P59 held on 2,523 rows, also in the new `table-split`. Around the outage in `sources-and-table`, 21 rows were unknown, and their events were flagged invalid.
+The judge now [excuses that, more widely than the design needs](review-of-changed-tests.md#a-third-review-from-a25eee66).
+
+**Sketches.** P60 to P63 held in the new `sketches`. Large distinct counts with every event read held in 98.0% of rows, and the worst measure over skipped input in 99.8%.
+No window missed input with this seed. That half of P62 was judged only in the scenario's one trial, with seed 1, where 16 did and nothing broke.
+Five doctored copies of that trial's record were each caught under the right one of the four promises. They are not in `selftest`, whose record has no sketch.
+
+**Time.** In all, 446 windows were late. P25 had 86 checks, P26 69, P27 8, P28 24 and P29 15. P28 held, on cores with time to spare, though at 700 kbit/s every window lacked about half of its input or more.
+P29 could not be judged in `lost-ledger`, where it broke last time.
+
+**The judge of P1** was corrected first. It accepts an exact result with no rows only if the window had events, all were decoded, and no window since the faults truly has a row.
+The kept record of `composed` at `f5008537` then breaks nothing. `selftest` has two new doctored records for P1, and catches all 49.
 
 ## The run at `f5008537`
 
@@ -29,7 +61,7 @@ Every scenario showed what it must. Of all bounds 99.86% held, no result was los
 | P29 | `lost-ledger` | The one judged window was 147 ms late, and marked. It did come before the backlog | Not traced. It closed 11 s after three nodes of 0.08 core were started on a backlog of 42 s | New in this scenario |
 | P28 | `slow` | At 700 kbit/s, one shard of one window came 7.3 s after its close. Four more windows were marked late, at 1.8 to 2.8 s; three of those were too crowded to judge | A commit timed out 30 s after the links slowed, and the shard moved | The known issue, milder than before. It is still more than the limit allows |
 | P3, P39 | `power-input` | Kafka lost 17,183 events. Five windows that lost none were given up: three empty ones in the outages, and the two in which input resumed | The input is not flushed | A [limit](../docs/limits.md#input), as before |
-| P1 | `composed` | `popular` "never had an exact result again" | The judge wants an exact result with rows. No campaign passed `HAVING` over 400 views after the faults (the most was 391), and the results were exact and rightly empty | The judge's error. It is not corrected |
+| P1 | `composed` | `popular` "never had an exact result again" | The judge wants an exact result with rows. No campaign passed `HAVING` over 400 views after the faults (the most was 391), and the results were exact and rightly empty | The judge's error, since corrected |
 
 **P59.** This was the first run since the judge lost its 30 s of grace around faults, which would have hidden this. Broker 2 was split from the other brokers from 81.5 to 91.0 s, and nodes could still reach it.
 Its log shows it following partitions 0 and 1 of the table's topic and not partition 2, so it led that one. A change there was acknowledged at 84.5 s. The window from 90 s can be settled only by a look at the topic's ends

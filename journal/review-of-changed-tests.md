@@ -91,6 +91,7 @@ A reader who wrote none of them read every test and judge that lost lines, the f
 | `UnusedEventsTest` | An expected failure must now pass, and a bound that only had to exist must be 4 |
 | `AggregateFunctionTest` | It has the same three kinds. A sum's expected bound moved into the test, since the method that gave it is gone. A new kind is no longer tried by itself |
 | `ReferenceTest` | Its deleted case asked that listed flags exist. `GeneratedPagesTest` asks that the whole page is what the code gives, for the same 17 commands |
+| `SketchTest` | Its true percentile has the same formula, in exact decimals where it was in doubles |
 | `SqlQueryTest`, `tutorial-queries.yaml` | `PERCENTILE` is now accepted, and `LAST_VALUE` shows that refusal |
 
 The rest add cases, or follow changed signatures.
