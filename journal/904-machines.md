@@ -92,7 +92,7 @@ links to many brokers throughout, which was not planned.
 | 4 | | 2.4 s | late, missing input |
 | 5 | | 1.5 s | exact, on time |
 
-Every late result was marked. The three windows were [recounted](../docs/recounts.md), and 21 s after the burst
+Every late result was marked. The three windows were [recounted](../docs/concepts/recounts.md), and 21 s after the burst
 the gateway's total spend was exact, and equal to the log's. The generators kept no record of
 acknowledgements, so this run compared results with the log, and not the log with what was sent.
 

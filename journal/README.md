@@ -2,7 +2,7 @@
 
 Each entry records one decision: the problem, the options with their numbers, the wrong guesses and
 the choice. An entry describes the code as it was then, and may use [names that have changed](names.md).
-For what is true now, read [the docs](../docs/architecture.md).
+For what is true now, read [the docs](../docs/internals/architecture.md).
 
 ## Sampling and bounds
 
@@ -68,7 +68,9 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Kestrel's whole burst](full-size.md)
 - [The large load](large-load.md)
 - [Merging behind forty readers](forty-readers.md)
+- [Mergers under overload](mergers-under-overload.md)
 - [Scanning the large load](large-load-scan.md)
+- [Not skipping what could have been read](reading-it-all.md)
 - [From the socket to a batch's bytes](batch-cost.md)
 - [When to begin skipping, and when to stop](first-skip.md)
 - [Sharing a backlog within the window](sharing-a-backlog.md)
@@ -102,6 +104,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [One way to follow a topic](one-follower.md)
 - [Where the pacing trial's width came from](pacing-trial-width.md)
 - [Thin windows first, and why small nodes never recounted](thin-windows-first.md)
+- [Where a very small node's CPU goes, and how the pacing trial came to pass](small-node-cpu.md)
 - [How does a bill know that its input is whole?](whole-input.md)
 - [When too many bounds have missed](self-audit.md)
 
@@ -132,6 +135,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [No outage from one client](gateway-fairness.md)
 - [A day's sums, kept in Kafka](saved-sums.md)
 - [A year of totals, and a gateway's tables on disk](gateway-store.md)
+- [Three soaks with ids that never come back](soak.md)
+- [The last check of 0.2.0](release-check.md)
 - [Long totals under load, and the answers that were not right](long-totals-under-load.md)
 - [2,000 dashboards on two cores](dashboard.md)
 - [A bot that paces](pacing-bot.md)
@@ -145,6 +150,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 - [A long tail from the firehose](zipf-load.md)
 - [Trying to break the rules on doubt, cuts and unused events](trying-the-three-rules.md)
+- [Trying to break overloaded mergers, mixed builds and the refusal of topics](trying-overload-and-mixed-builds.md)
 - [A suite that takes a quarter of an hour](suite.md)
 - [Proving that what users stored still opens](stored-jobs.md)
 - [Generating the reference](generated-reference.md)
@@ -161,6 +167,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The baseline](baseline.md)
 - [A Flink baseline that is fair to Flink](flink-baseline.md)
 - [The Yahoo job and an access log, measured](other-jobs-measured.md)
+- [Regular expressions, lookups and times in text](other-jobs-faster.md)
+- [The benchmarks of 0.2.0](release-benchmarks.md)
 - [Earlier benchmark runs](earlier-benchmarks.md)
 
 ## The project
@@ -168,6 +176,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [A launcher that does not build, and a class list that is not committed](launcher.md)
 - [The demo's size and its JIT](demo.md)
 - [Removing the tap](tap-removed.md)
+- [A manual by task](manual.md)
 - [Names that a newcomer can guess](names.md)
 - [Three hand-written parsers against their libraries](hand-written.md)
 
@@ -284,6 +293,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](bug-producer-stays-with-deposed-leader.md)
+- [No rescue plan reached any node while brokers were split](bug-plans-stay-with-deposed-leader.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](bug-protobuf-editions.md)
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
@@ -367,6 +377,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A node that starts under a spent quota gets little of it (QUOTA-2)](bug-new-node-under-quota.md)
 - [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](bug-trailing-under-quota.md)
 - [Overloaded readers lent each other the end of a window (P25)](bug-room-at-a-close.md)
+- [A burst's first window left its tail unread](bug-unread-tail.md)
 
 ## Superseded
 

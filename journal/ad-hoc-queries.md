@@ -69,3 +69,6 @@ Less inlining read more in five runs of six, but had the worst run. It left a fu
 Ten queries at once, with the archive alone, gave a median of ±2.05% over 100 seeds, and some were open. So the aim is met on free cores, and not on busy ones.
 
 **A wrong guess.** The first trial of the archive gained nothing, and `--add-exports` was blamed. Half of that machine's memory was over 32 GB, so the JVM had turned compressed pointers off, and dropped the archive.
+
+**The load of these figures** was 100 million events (18 GB) of `weir generate --scenario steady --campaigns 820 --partitions 16`, and the query was the top 20 campaigns by spend with `--within 5s`,
+on two virtual AMD cores and JDK 25. With `--rounds 42` and 100 seeds, 98.8% of the 2,000 bounds held. Reading everything took 93 s on a crowded machine.

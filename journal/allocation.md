@@ -19,7 +19,7 @@ groups were good.
 | Uniform | 37% (98.8% good at 23%) | 37% | 2%, 60% |
 | Neyman | 37% (98.5% good at 23%) | 37% | 2%, 60% |
 
-![Good groups against decodes](../docs/images/allocation.svg)
+![Good groups against decodes](images/allocation.svg)
 
 Uniform and Neyman make the *total* accurate, which nobody asked for. On clean traffic equal size
 wins by a little: sizes predict values perfectly, so all strata need the same, and it happened to be
@@ -40,7 +40,7 @@ true, and when the budget falls short it fails everyone at once. Relative error 
 | 0.05 | 1.3% | 2% | 58% | 0% | 10.2% | 14.6% |
 | 0.005 | 0.3% | 0% | 0% | 0% | 97% | 100% |
 
-![Bounds as the budget shrinks](../docs/images/starvation.svg)
+![Bounds as the budget shrinks](images/starvation.svg)
 
 Half of a 10% budget serves everyone. No bound was wide and unflagged at any effort. The table also
 shows that effort is a poor lever: halving it saves under 1% of the events' decodes and loses half of

@@ -104,7 +104,7 @@ computed from the code under test. At `7691fde` all twelve fail.
 
 The third made findings 16 and 17. In its five runs on `b4e5615`, all 17,252 finite bounds held, and 3
 of 37 late windows had a shard delayed unmarked. The second made findings 10 to 15, and its runs are
-behind the tables in [faults](../docs/faults.md); its *CPUs* used are those of a burst.
+behind the tables in [what each fault cost](fault-costs.md); its *CPUs* used are those of a burst.
 [Outages](outages.md) has later runs of stock 39 and outages 40.
 
 | Engine | Profile, seed | `--scale` | CPUs | Faults | Windows | Shed | Verdict |
@@ -288,7 +288,7 @@ On `14293f0` every promise held, but it failed by finding 30. On `ccd0884` it pa
 | 26 | Windows that lay wholly behind an open transaction had no rows | Fixed in `a1850c8` |
 | 27 | After the input was created again, `events` counted the distance between two logs' offsets: 1,167,784 for at most 151,680 | Fixed in `bf9d138` |
 | 28 | The harness took two totals that differed only in `stale_ms` for a disagreement | Fixed |
-| 29 | With every node's link at 7 Mbit/s and seconds of queueing, no window was on time for two minutes | **Open**, and listed among [the limits](../docs/faults.md#limits) |
+| 29 | With every node's link at 7 Mbit/s and seconds of queueing, no window was on time for two minutes | **Open**, and listed among [the limits](fault-costs.md#what-else-the-runs-showed) |
 | 30 | After the input lost its tail, a broker refused one batch of the harness's idempotent producer 1,219 times, until it expired. The run then cannot be sure of its truth, and fails | It is the harness's, and did not happen in every run. [Probably fixed](operator-faults.md#a-batch-that-was-refused-for-ever) |
 
 ### Changed tests
@@ -322,7 +322,7 @@ is the eighth audit's own check.
 | 34 | The docs overstated what `HAVING` and top-N promise of groups that were never seen | Corrected, and such a window is flagged | No qualifying row was absent from an unflagged window |
 | 35 | One wild timestamp moved a cut | Fixed in `355606e4` | With 0.5% of timestamps wild, none moved a cut by more than a second and ten events |
 | 36 | A stream had a gap across a change of the job | Fixed in `472b4cb2`, but only for a query that was replaced at once | **Found again**, as finding 40 |
-| 37 | A window that was read past a cut by timestamps cannot be recounted or billed | **Open**, and [documented](../docs/windows-by-arrival.md#what-can-go-wrong) | One scenario tried to provoke it, and did not |
+| 37 | A window that was read past a cut by timestamps cannot be recounted or billed | **Open**, and [documented](windows-by-arrival.md#what-each-mishap-comes-to) | One scenario tried to provoke it, and did not |
 
 ## The eighth audit: composed queries and changed jobs under faults
 
@@ -426,7 +426,7 @@ The checker made two objections in the third round, and both were to documented 
 | 38 | `/metrics` answered 500 once, when a scrape met a change of the job | Fixed in `04d808f3` |
 | 39 | An event-time window beside a change is `missing_input` and can never be recounted, even if it starts at the boundary. A total that holds it stays open. A bill was refused with advice to do what had just been done | The refusal names a range that works, and the docs say so (`a6e670ef`). **The total still stays open** |
 | 40 | A resumed stream passed silently over up to 26 windows if its query had been removed and brought back, and got 404 in between. It also did so if a replaced query's last windows were still owed after an outage | Fixed in `d46545ef` and `1a9cf123`. Both now get 410 |
-| 41 | When `lateness` changes, a window that is open at the boundary is due by the new lateness, and may hold events up to the longer of the two. The docs did not say which applies | [The API's page](../docs/api.md#when-the-job-changes) now says when it is due. Such windows are flagged and have no upper bound. The checker was changed to judge them in this way; before that, 4 to 42 of their lower bounds a round seemed to miss |
+| 41 | When `lateness` changes, a window that is open at the boundary is due by the new lateness, and may hold events up to the longer of the two. The docs did not say which applies | [The API's page](../docs/how-to/change-a-job.md) now says when it is due. Such windows are flagged and have no upper bound. The checker was changed to judge them in this way; before that, 4 to 42 of their lower bounds a round seemed to miss |
 
 ### A fourth round
 
@@ -454,7 +454,7 @@ to its 57 windows, and 99.9% of 47,272 bounds held. But on those overloaded node
 ### Not checked
 
 Network partitions, slow links, brokers' clocks, power cuts and enforced CPU quotas. The figures for speed, cost
-and the time that a fault takes, for which see [faults](../docs/faults.md) and [benchmarks](../docs/benchmarks.md). Upgrades
+and the time that a fault takes, for which see [what each fault cost](fault-costs.md) and [benchmarks](../docs/internals/benchmarks.md). Upgrades
 between builds, Kafka 3.9, Avro and Protobuf, lookups, expressions, decimals, negative sums and `bounds: worst-case`.
 Sign-in, tokens, TLS, the dashboard, `history`, `pace`, the gateway's own audit, PostgreSQL, the demo and the release.
 Several of these have tests of their own. Scenarios lasted minutes, so nothing here tests a day's totals or retention.

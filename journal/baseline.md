@@ -19,5 +19,5 @@ clone, `./weir demo --duration 120` exited 0 with 13 windows on time. A little b
 `--scale 0.05` of 37M events, with exact, sampled and block-shed windows, was replayed with its results
 and partials deleted: all 1,647 records were identical.
 
-The [benchmark's figures](../docs/benchmarks.md) name the commits that they were taken on, and set
+The [benchmark's figures](../docs/internals/benchmarks.md) name the commits that they were taken on, and set
 the tag beside a later one.

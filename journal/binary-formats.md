@@ -30,3 +30,9 @@ damaged events.
 **Wire parses .proto text,** since Google's library has no parser and registries serve text. Asking
 users for compiled descriptors would have saved that dependency, and cost each of them a step. Nodes have since got
 [a parser of their own](bug-protobuf-editions.md), and only the verifier uses Wire.
+
+## Limits on schemas
+
+An event is invalid if it nests more than 100 deep in Protobuf, or 1,000 in Avro, where a union is a level too. Weir cannot read a Protobuf schema whose
+types or imports nest more than 100 deep, or that has a name of more than 100 parts, nor an Avro schema that defines more than 1,000 records. A decode costs
+several times as much if a path enters a repeated field of Protobuf. While a registry is down, a partition may have 100 unread gaps in a window, and then the rest of it is left unread.

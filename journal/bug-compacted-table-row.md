@@ -6,7 +6,7 @@ in that time, and the windows between the moves had the owner from before both. 
 **Cause.** Kafka's cleaner had removed the first value. The copier took the gap in the offsets for nothing, since a consumer also passes over transactions' markers and aborted records without a word.
 The first runs kept no broker's files, so a run of seed 3001 with the fix confirmed it. Offset 55 of partition 1 was gone when the nodes came back. By the writer's own record, it was sent 0.8 s into the outage and overwritten 9 s later.
 
-## The rule
+## The first rule
 
 The value cannot be had, but compaction leaves evidence: it removes a record only for a later one with the same key, in the same partition.
 
@@ -32,7 +32,7 @@ A copier that was only paused or cut off never swept. It now does if it meets a 
 
 **Cost.** One lost record puts in doubt every key that is written after it in that partition, until the copy catches up. The log does not say which it was. A table that is written in transactions has its new batches fetched twice, which was not timed.
 
-## What is left
+## What that left
 
 These follow from the design, and none was seen.
 
@@ -41,7 +41,7 @@ These follow from the design, and none was seen.
 - The first copy takes no gap for a loss. A record that is overwritten and cleaned during that very copy is replaced by its successor only if that is read before the copy ends.
 - A topic that is deleted in an outage takes its last changes with it, and leaves no offsets to compare.
 
-## Tests
+## Its tests
 
 `TableKeeperIT` has a real cleaner, transactions, a first start, vanished tombstones and a takeover beyond a gap.
 
@@ -58,3 +58,34 @@ Each row is one run of `lab/promises/check`, on five shared cores, with the scen
 | `table-split` | 5 | 0 | None | 873 | 0 | 0 of 48 |
 
 So far more rows are doubted than were wrong. The scenario rewrites one of twelve campaigns every second, which puts most of them after any gap.
+
+**When a lost value goes unflagged.** That can happen if producers' clocks misdate its gap, if its key was written to two partitions, if it was cleaned
+during the table's first copy, or if the topic was deleted in the outage. A `min.compaction.lag.ms` above the longest outage keeps compaction from losing any.
+
+## The present rule
+
+Each of those four cases was given a test in `TableKeeperIT`, and each test failed. All came from dating or placing a loss by what had survived it. So that is no longer done:
+
+**A row that a lost record may have changed is unknown in every pane that is still unsettled when the copy has caught up.** Both ends of that time are Weir's own.
+
+| Case | Before | Now |
+|---|---|---|
+| A producer's clock is wrong | With one that was 100 s slow, the doubt was empty | No timestamp is used |
+| A key is in two partitions | Its record in the other partition hid the start of the doubt, since a key's versions cannot go back in time | The doubt is stated last, as rows with record keys of their own. The later of two rows with one join key wins, so they hide all else, and the history needs no new field |
+| A value is cleaned during the first copy | Its key had no row | A gap makes the copy read on to newer ends, so nothing is lost and nothing is flagged. A sweep does the same. A first copy that outlasts `delete.retention.ms` sweeps once |
+| Record keys are not the join keys | A lost value was not taken to have replaced another key's row | Every row is unknown for the outage. One row says so, however large the table is |
+| The topic is deleted, made again or truncated in an outage | Old rows passed for exact | Every row is unknown until it is written again or swept away, and so is the lack of a row |
+
+Reading the code for this showed two more holes. A copier that took over a sweep took it for that of a new topic, and settled the outage before it had deleted any row. And a key that retention had removed left no trace. Both are closed, and neither has a test of its own.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Keep the narrow doubt where brokers stamp the topic | A second rule, for a setting that few tables have |
+| Doubt every row after any gap | Compaction's own rule clears the keys that have no record after the gap, and in a large table that is nearly all |
+| Doubt every row after any deletion of the topic | It would end all answers whenever somebody reloads a table, to guard against changes in the topic's last moments |
+
+**Cost.** A key in doubt is now so for the whole outage, where it was from the gap to its own record. The judge of promises allows that.
+
+**Left.** These cannot be known, and are [limits](../docs/concepts/limits.md#lookup-tables): when a change that survived was really made, and what a watched topic was given just before it was deleted.
+Two more limits follow from the design, and were not seen. A single pass over the topic that outlasts `delete.retention.ms` can miss a tombstone, as any consumer's can.
+And a topic that is known to be deleted could be made, filled and deleted again within one outage.

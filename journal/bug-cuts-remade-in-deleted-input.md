@@ -13,3 +13,7 @@ whose last events the next window's recount then counted a second time. A cut no
 **Cost.** A result that races with a cut before a job has read any cut is `input_lost`.
 
 **Tests.** `ExactPartitionScanTest.aDeletedCutBeyondAResultsOffsets…`, `AcceptedCutsTest.cutsThatWereAllMadeAfreshOverruleNoResult`.
+
+**Later (CUT-1).** That cost a bill after a slow first start, when a result raced with its cut before any end had been read. But cuts can only replace lost ones of boundaries that had passed when the first of them was made.
+So the first cut now vouches for every later boundary. The test of cuts that are made afresh gave its first cut the time of its own boundary, and now gives it that of the last one that it replaces.
+If the leader changed too, the result's extra offsets look like a lost tail, and that is a limit.

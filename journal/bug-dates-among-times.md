@@ -10,7 +10,7 @@ Found by a trial of clients and queries, which compared expressions with Flink 2
 **Fix.** `FlinkCallRewriter` casts the date first, leaves a date as it is when it is rounded to hours or less, and drops the digits that a `TIME` does not have. `TRY_CAST` gives null for a time
 that no clock shows. No type changes, so stored jobs keep their fields.
 
-Four differences from Flink are left, and listed in [the SQL page](../docs/sql.md#expressions), since stored jobs may rest on them. Weir's `TIME(3)`, `CEIL` of a date to `DAY` and months between
+Four differences from Flink are left, and listed in [the SQL page](../docs/reference/sql.md#expressions), since stored jobs may rest on them. Weir's `TIME(3)`, `CEIL` of a date to `DAY` and months between
 ends of months are right by other dialects. Making `CAST('24:00:00' AS TIME)` fail would take events out of every query's earlier bills, as [another cast did](bug-round-wraps.md).
 
 **Cost.** Such a job's answers change at the upgrade, also in bills of earlier windows, and those windows do not replay.

@@ -9,6 +9,6 @@ On a real node, 30,000 tombstones hid 10 invalid events of 20 in the same way.
 **Fix.** If those show that it passes `WHERE`, it also counts against the events that do, as a late one already did. If they show its group, the bill names the five groups with most.
 
 **Not chosen.** A tolerance for each group. One bad event in a campaign of ten would refuse everybody's bill, which is why "any at all" lost before. Totals are unchanged, since results
-do not say whose an unused event was, and under sampling cannot. That is now [a stated limit](../docs/limits.md#totals).
+do not say whose an unused event was, and under sampling cannot. That is now [a stated limit](../docs/concepts/limits.md#totals).
 
 **Tests.** `BillShortfallsTest` and `UnusedEventsTest`.

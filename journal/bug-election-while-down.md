@@ -20,7 +20,7 @@ mergers, since a broker that is short of room drops an idle session first. A dro
 **Cost.** A forced unclean election with no merger up and no restart used to be in doubt, and no longer is. Counting against `min.insync.replicas` was considered, and proves no more: without
 eligible leader replicas, Kafka lets the last in-sync replica lead again after a power cut, whatever that setting is.
 
-**What stays in doubt.** A lone broker's clean restart, and a roll of all brokers with no merger up. [The limits](../docs/limits.md#input) say why. For the first, a merger might
+**What stays in doubt.** A lone broker's clean restart, and a roll of all brokers with no merger up. [The limits](../docs/concepts/limits.md#input) say why. For the first, a merger might
 ask the broker for its final end between its resignation and its exit. That is a race, so it could make the command rarer but not needless, and it was not tried.
 
 **Tests.** `RollingRestartIT` and `BrokerMarksTest`.

@@ -12,7 +12,8 @@ longer names after 30 s, and refuses.
 
 Replay gives up in the same way. It then finds other ids unknown than the reader did, and so declines the window (`aReplayThatLacksASchemaDoesNotPassForTheOriginal`).
 
-**What is left.** Nodes' recounts still wait (REGISTRY-1). A recount is written once, so giving up would lose valid events to a short outage. The new
-address is not asked, since nothing says that it has the same ids.
+**Nodes' recounts** went on waiting (REGISTRY-1), since a recount is written once, and giving up would lose valid events to a short outage. They now give up after ten minutes, and take the silence for "no such schema".
+Such events are invalid and flagged, and their windows are [corrected](bug-late-schema-totals.md) if the old address gives the schema after all. Taking it for an unreadable schema, as a bill does, would have been final.
+The new address is not asked, since nothing says that it has the same ids. This part was not run on real processes.
 
-**Test.** `SchemaCacheTest.aCopyIsUsedIfTheRegistryDoesNotAnswer` and `aBillGivesUpOnAFormerRegistryThatStaysSilent`.
+**Test.** `SchemaCacheTest.aCopyIsUsedIfTheRegistryDoesNotAnswer`, `aBillGivesUpOnAFormerRegistryThatStaysSilent` and `aNodeTakesAFormerRegistrysSilence…`.

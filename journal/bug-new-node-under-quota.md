@@ -32,3 +32,16 @@ In the simulation it has 38% at 10 to 20 s, and 33% at worst. A lone node hears 
 The long tail was [the cost of a close](bug-trailing-under-quota.md#closing-under-a-small-quota). With both changes, at 0.5 MB/s, 5 and 3 of the ten windows from the kill on missed input, in two runs, against 6 in one run
 without them. But for the kill's own window, they lacked 1 to 1,041 of 28,000 events. In the run that was traced, the restarted node had only a fifth to a quarter of the quota for a minute, since the survivor had reported its
 old half. So a node that is added gains more than one that comes back.
+
+## A node that comes back
+
+The survivor's report is only its old half, and half of that is a quarter. The other half is in the dead node's last reports. So a new node now begins 100 records before the end of the status topic,
+takes the largest sum of shares at any one time in the last two minutes for the whole quota, and divides that by one more than the readers that are left (`OtherReaders`).
+In a large cluster those records cover only a moment, but there one reader's share hardly matters.
+
+Taking the others' mean share would need no history. It was not built, since a node that is added beside one other would then expect the whole quota.
+
+In one run at 0.5 MB/s, the two nodes had 213 and 279 kB/s before the kill. The restarted one expected 246, and from 30 s on had 201 to 208 against the survivor's 270 to 273.
+Of the ten windows from the kill on, only the kill's own missed input.
+
+**Tests.** `OtherReadersTest`, and for the wiring on real nodes `FetchQuotaIT.aNewNodeHearsOfTheQuota…`.

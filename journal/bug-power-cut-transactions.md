@@ -52,4 +52,4 @@ records have no label. An id has 16 generations.
 **Tests.** `PowerCutIT.aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction`,
 `anIdThatWasReplacedStaysFencedAfterItsCoordinatorRestarts` and `aWriterThatOutlivesAShortCutDoesNotCommitWhatKafkaForgot`;
 `aCommitThatReachedOnePartitionIsCompletedInTheOthers`, `aTransactionIsAbortedThoughItsIdWasMadeJustBeforeTheCut`,
-`aBillNeedsNoNodeToAbortWhatKafkaForgot` and `anExportThatOutlivesACutGoesOn`; `TornCommitIT`; `TransactionalIdTest`.
+`aBillNeedsNoNodeToAbortWhatKafkaForgot` and `anExportThatOutlivesACutGoesOn`; `TornCommitIT`; `WriterIdsTest`.

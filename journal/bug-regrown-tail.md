@@ -19,7 +19,7 @@ stays idle. If no answer comes within half a second, that boundary is cut by tim
 flagged and not counted, so totals over them stay open.
 
 **The gateway** followed results and recounts without that epoch too, so one that was paused through an unclean election could pass over the results that
-replaced the lost ones. It now sends it, and starts again if the log has diverged (`LastEpochs`, `TopicTailerIT`).
+replaced the lost ones. It now sends it, and starts again if the log has diverged (`LastEpochs`, `BatchFollowerIT`).
 
 **Within one epoch.** A single process of Kafka 3.9 that is broker and controller came back from a crash in the leader epoch
 that it had. Its log had lost a tail and grew past the last cut before a node looked, and 1,000 events had an exact total of 685. Two checks now see that.

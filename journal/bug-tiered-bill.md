@@ -48,3 +48,13 @@ It also needs the topic `__share_group_state`, which this broker could not creat
 
 **Checked a third time,** in the bytecode of Kafka 4.4's `ReplicaManager`. Both places that make a `DelayedRemoteFetch` give it the broker's `remote.fetch.max.wait.ms`.
 That leaves three ways to pass the case. Changing that setting, or creating the share groups' internal topic, alters a cluster that is not Weir's. Answering from results is `weir bill`, and no recount.
+
+**Checked a fourth time,** by someone new to it, and with a second client library. On the case's own broker, straight after its two recounts, each client asked for 100 records of the range, offered to wait 10 s a fetch, and had 20 s.
+
+| Client | At 0.3 s a read | At 1 s |
+|---|---|---|
+| Kafka's console consumer, from an offset | 100 records | None |
+| `kcat`, on librdkafka, from a time | 100 records | None |
+| `weir recount` | Exact in 12 s | Refused after 68 s, naming `remote.fetch.max.wait.ms` and `weir bill` |
+
+At 1 s `weir bill` was exact, and so was `weir recount`, in 10 s, once the broker's setting was 5 s. So Weir reads whatever an ordinary consumer can.

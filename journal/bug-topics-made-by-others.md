@@ -24,4 +24,4 @@ The composer could take an id with the hash code of shard 0's mergers, but a bui
 composers would then not fence each other. Holding both ids would make each takeover wait for two coordinators. So that must wait for format 4. And a shard that
 has been moved can only be moved back, which takes `Alter` on the cluster and would fight the operator's rebalancer.
 
-It costs nothing. **Tests:** `PlacementIT`, `OwnTopicsIT`, `TransactionalIdTest`, and `TopicNamesTest` for the composer.
+It costs nothing. **Tests:** `PlacementIT`, `OwnTopicsIT`, `WriterIdsTest`, and `TopicNamesTest` for the composer.

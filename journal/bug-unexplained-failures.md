@@ -15,3 +15,18 @@ The logs of those runs are gone. What follows is by reading, unless it names a r
 | Input missing 9 s after partitions moved | **Not found.** Reading found [a race in handovers](bug-handover-race.md), but that strikes 4 s after a move. In [a run of `nodes`](fault-harness.md#on-a-shared-machine) with 14 faults and 97% shed it did not come back, but one like it did in `closes`, on crowded cores, with no rescue begun and under a tenth of the events decoded. A node that reports its progress is never rescued, however little that is, which would fit but is not proved |
 | A killed controller made two windows late (finding 19) | Kafka's, by the audit's own account. The second window closed as the broker returned, and its write took over a second. A write waits for every in-sync replica, which by then includes one with a cold JVM. Not run again |
 | After a split, a second window missed 2,611 events | **Not proved.** The generator was stalled until the split healed, so some partition could acknowledge nothing. Events that a leader has stamped and not replicated cannot be read, and are rightly counted as missing in each window that has some. Not run again |
+
+## Taken off the known issues
+
+Each was seen in one trial, was flagged or marked, and has since lost its likely cause. None is proved gone.
+
+| What | Likely cause |
+|---|---|
+| The two windows above that missed input after a move or on crowded cores | A reader that is alive but stuck was never rescued. It [now is](stalled-readers.md) |
+| The second window after a split | As above, or a producer that [stayed with a deposed leader](bug-producer-stays-with-deposed-leader.md) |
+| A frozen broker held composed windows for 20 s, in 3 of 22 freezes | The composer relied on [more brokers than its shard](composers-coordinator.md) |
+
+## After a restart of all nodes
+
+In [a trace of small nodes](bug-room-at-a-close.md#it-came-back-more-mildly), all three were killed and started again on crowded cores. The first to join took every partition, and gave four away a second later. At the next close, another rescued all six.
+That window came 19 s after its end, marked late, with 8 of its 2,162 events unread. It was recounted. Overlapping partials of which no choice covers the window would fit, but that was not traced.

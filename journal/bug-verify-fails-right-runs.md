@@ -3,7 +3,7 @@
 Found by trials of the fixes to queries and to recounts.
 
 **Cause.** It used the job's copy of a schema only if the registry said that it had none. And it asked for a bill of windows that begin before a change of windows, which is
-[refused](../docs/operating.md) by design.
+[refused](../docs/how-to/deploy.md) by design.
 
 **Fix.** The copy is also used if the registry does not answer. A bill is asked only for windows that start after the last change of the query's windows.
 

@@ -48,7 +48,7 @@ Both ends lost the burst, and most causes were rules that suit a small job.
 
 ## Results
 
-[The benchmarks](../docs/benchmarks.md#a-million-groups) have the table, of `02827190`. The host took the CPUs away for 49, 2 and 89 s in all during the three rounds, and the second was the best.
+[The benchmarks](earlier-benchmarks.md#a-million-groups) have the table, of `02827190`. The host took the CPUs away for 49, 2 and 89 s in all during the three rounds, and the second was the best.
 
 | | Run 1 | Run 2 | Run 3 | Target |
 |---|--:|--:|--:|--:|

@@ -61,3 +61,9 @@ Format 3 keeps its charges, its snapshots and its first-come rule, since its nod
 
 One thread still composes every shard. At 0.7 µs a group that is not the limit at 250,000. Inexact rows are still objects for a moment, and were not profiled. Event time was not run at this size.
 [A later entry](composing-on-all-cores.md) takes these up.
+
+## The room that came of it
+
+An exact sum takes 12 bytes, one pane's estimate 44 and any other 116. So a group of the pacing job takes 150 bytes of each table, or 350 to 800 in a burst. A tumbling or
+cumulative window is one table, and a hopping one has a table for each slide. To leave time for each close, a window has at most 300,000 groups, and its tables
+together 2.5 million, for each second of its slide.

@@ -29,4 +29,4 @@ An upgraded job's `composer-ledger` is reported in this way too, and gains nothi
 
 **Not shown.** No freeze was run after this. The holds of 20 s in 3 of 22 freezes may have had the same cause, or another.
 
-**Tests.** `TransactionalIdTest`, `PlacementIT`, and `StoredJobsIT`, which raises the format of a running composed job.
+**Tests.** `WriterIdsTest`, `PlacementIT`, and `StoredJobsIT`, which raises the format of a running composed job.

@@ -39,7 +39,7 @@ every phase; until then they had run only at 5 s.
   budget moves again when it does. The same steps a window later settle in 0.6 s.
 - At 97% of the CPU, noise in the rate now and then makes some one of 400 readers trim its effort.
 
-![Budgets and lag](../docs/images/controller.svg)
+![Budgets and lag](images/controller.svg)
 
 A reader that is only a little too small waits to see whether the burst lasts, because one shed block
 costs a window its exact counts. Shedding at once would settle in a second, and would lose a window to
@@ -122,7 +122,7 @@ a merger that is slow by itself does not shrink anyone's budget.
 middle of a window and with a prompt plan. It first measures what `--exact` uses, and a cgroup then
 holds the node to a share of that.
 
-![A real node](../docs/images/controller-processes.svg)
+![A real node](images/controller-processes.svg)
 
 | Engine | Share | CPUs given, used | Settled after | Worst backlog | Exact again after | Study |
 |---|---|---|---|---|---|---|

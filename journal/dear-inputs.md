@@ -17,7 +17,7 @@ The binding for libdeflate is young (0.1.0). Where it does not load, the JDK's s
 
 ## Whole nodes
 
-[The table](../docs/benchmarks.md#kinds-of-input) is from AMD cores with AVX2 only. The aims were 0.35 for Protobuf, 0.65 for Avro, 0.75 for gzip, 0.60 for a nested price and 0.65 for many shapes, and were met,
+[The table](earlier-benchmarks.md#kinds-of-input) is from AMD cores with AVX2 only. The aims were 0.35 for Protobuf, 0.65 for Avro, 0.75 for gzip, 0.60 for a nested price and 0.65 for many shapes, and were met,
 the last with only 81% of groups good in its worst window. These were missed: spread keys 0.94 (0.50), hashed keys 0.95 (0.65), exact 0.94 (0.60), no keys 0.83 (0.60), and TLS with default batches 1.09 (0.65).
 
 - The ratios for no keys, a nested price and many shapes compare a node that sampled with one that was exact, or nearly so. Each chose its own mode.

@@ -52,7 +52,7 @@ work of four until it is back.
 
 ## Fewer and fewer readers
 
-This is the `ladder` experiment of [`weir faults slowness`](../docs/slowness.md).
+This is the `ladder` experiment of [`weir faults slowness`](../docs/internals/testing.md#slowness).
 One run with each kind of keys, of commit `8ba6f6a`, at 5.5M events/s on a machine of 32 cores. With
 `--exact`, fourteen readers used 7.2 cores with hashed keys and 7.4 with spread keys. All 56 windows
 were on time with no missing input, and no rung's median bound was wider than that of the rung below.
@@ -70,3 +70,30 @@ were on time with no missing input, and no rung's median bound was wider than th
 Both runs still failed the profile. The top rung was 1.96 and 1.90 of exact's need, short of 2. And
 with spread keys, when seven readers were restarted together beforehand, at least one had no
 partitions of its own 90 s later. The likely cause was [found later](bug-untested-fixes.md).
+
+## The experiments and their targets
+
+| `--experiments` | What happens | Target |
+|---|---|---|
+| `nodes` | One random node is disturbed, between 3 s before a close and 1 s after it | Of at least 200, 99% leave every window on time and 95% leave no input missing. No window has an open bound, or a median spend bound over ±30%. In nine of ten, that bound is within ±2% or 1.5 times the usual. These goals of width leave out unread input. |
+| `broker` | For a minute, a broker's link carries half of what it did | No window after the first is late or misses input |
+| `rolling` | Each node in turn is stopped and started | No window is late or misses input |
+| `tenth` | A tenth of the nodes, and at least two, are killed together near a close | Every bound is finite |
+| `ladder` | Readers are stopped, from twice the cores that `--exact` uses to a quarter | Every window is on time with no missing input, and more CPU never widens the median bound |
+
+| Disturbance | Is | Evidence that it happened |
+|---|---|---|
+| Pause | `SIGSTOP` for 0.2 to 5 s | The process's state |
+| Busy neighbour | One to three spinning processes on its core, for 3 to 8 s | The CPU time that they got |
+| Slow link | It can receive 10% to 50% of what it did, for 3 to 8 s | Packets held |
+| Kill | `SIGKILL`, and a new start within 3 s | The exit code |
+| Cut-off | No packet passes either way, for 1 to 8 s | Packets lost |
+
+`--seed` decides the order, the victims, the times and the traffic. An episode without evidence does
+not count. A disturbance counts as the worst window that it touched, up to when its victim had work
+again, so quiet windows cannot dilute a share. A whole quiet window comes before each. The *usual*
+bound is the mean over the nearest sound, quiet window on each side.
+
+The ladder's lowest rung is one reader, so `--exact` must need four cores, and the top then has
+eight. That takes about twenty cores in all. On smaller machines, run parts of it at different
+peaks, and `--judge` joins those that overlap. Widths are compared only within a run.

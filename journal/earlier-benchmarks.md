@@ -1,6 +1,6 @@
 # Earlier benchmark runs
 
-What [the benchmarks](../docs/benchmarks.md) said before their latest runs, kept for the runs that were
+What [the benchmarks](../docs/internals/benchmarks.md) said before their latest runs, kept for the runs that were
 not repeated and for the bad ones. The method is the same. [Speed](speed.md#earlier-runs) has older ones.
 
 ## With learned bounds, before the reader was rebuilt
@@ -260,7 +260,7 @@ one, an earlier commit was 100% good in the second row too.
 
 ### Against load
 
-![Good answers, bound width and delay against load](../docs/images/load.svg)
+![Good answers, bound width and delay against load](images/load.svg)
 
 `./weir bench sweep --scale 0.01` at `b4e5615`: one core each, and one run a point on that same busy
 machine. The share of good answers, and the worst delay:
@@ -310,7 +310,7 @@ normal load. One more run, `--replay --systems weir:60%` at `25cc28a` on another
 1.26 CPUs where `--exact` used 2.10: 100% good, 8% decoded, within 110 ms, and replay identical.
 
 `v0.1-baseline`, as `checkout`, has about the same capacity, and is slower to answer on a tight
-budget. These three runs shared the machine with those of [one core](#one-core-1). All were 100% good.
+budget. These three runs shared the machine with those of [one core](#one-core-in-detail). All were 100% good.
 
 | System | Events/cpu-s, thousands | Worst delay, ms |
 |---|---|---|
@@ -370,7 +370,7 @@ The lateness was a regression. Side by side on another machine, with 820 campaig
 
 That has since been mended.
 
-### One core
+### One core, in detail
 
 Commit `182db53` and huge pages, `--heap 512m`, three runs, each with its own broker and cores.
 
@@ -379,3 +379,197 @@ Commit `182db53` and huge pages, `--heap 512m`, three runs, each with its own br
 | `--scale 0.0125 --partitions 1 --systems weir:1` | 500,000 | 0.56 to 0.62 | 100%, exact | 97, 107, 76 |
 | `--scale 0.01 --burst-factor 20 --systems weir:1` | 1,600,000 | 0.85 to 0.92 | 100% | 132, 187, 202 |
 | The same, `weir:0.4` | 1,600,000 | 0.39 | 0% | 719, 472, 215 |
+
+## Up to `a85f4f5d`
+
+These were the manual's figures for that release. The curve is from 32 AMD EPYC vCPUs that ran nothing else, in a burst from 400,000 to 2M events/s.
+
+### The overload curve
+
+CPU is a share of what `--exact` used in the burst, which was 1.8 to 2.1 CPUs. A node sized for normal load has 30%.
+Each figure is from the **worst of the burst's three windows**, with 41 campaigns. Every window was on time, within
+0.8 s, and none missed input. Flink's points in the chart are from an earlier run.
+
+```sh
+./weir bench overload --firehose --warm-up 30 --runs 3 \
+  --systems weir:60%,weir:50%,weir:40%,weir:30%,weir:20%,weir:15%      # and --scenario spread-keys
+```
+
+| CPU | Hashed keys: median bound on spend, ±% | Spend within ±1%, % | Spread keys: bound, ±% | Spend within ±1%, % |
+|---|---|---|---|---|
+| 60% | 0.74, 0.74, 0.74 | 100, 100, 100 | 0.74, 0.75, 0.78 | 100, 100, 100 |
+| 50% | 0.74, 0.74, 0.74 | 95, 95, 100 | 1.92, 1.04, 0.74 | 60, 84, 100 |
+| 40% | 0.76, 0.75, 0.74 | 87, 89, 93 | 2.38, 2.02, 1.98 | 60, 60, 60 |
+| 30% | 0.86, 0.94, 0.81 | 85, 80, 86 | 3.33, 2.89, 2.64 | 60, 60, 60 |
+| 20% | 2.14, 3.50, 2.55 | 63, 38, 71 | 4.59, 3.77, 3.78 | 58, 58, 58 |
+| 15% | 4.54, 5.33, 3.88 | 46, 27, 19 | 5.92, 5.84, 5.55 | 54, 54, 49 |
+
+Click rates are exact while a node scans every event. Once it skips input their bounds are about ten times as wide as
+spend's, since clicks are rare. Events with no keys cost more to scan: [slightly earlier code](level-keep.md#the-result)
+gave them ±4.6% and ±4.7% on 0.54 CPUs.
+
+### Many groups, and runs of one group
+
+**One reader's share** meets both targets with `--exact` on two cores. On one core it
+misses the close of 0.3 s, since a reader that is short of CPU [finishes up to 0.7 s after the window's
+end](cheaper-close.md). Its cost ratio is within 1.25 only while it skips little: in these three
+runs, on a busy machine, it read 92%, 77% and 100% of the events.
+
+| Reader | Cost with 820 campaigns over that with 41 | Slowest close, ms |
+|---|---|---|
+| `--exact`, two cores | 1.06, 1.10, 0.99 | 196, 256, 234 |
+| One core | 1.25, 1.49, 1.12 | 761, 908, 891 |
+
+**Unkeyed events in runs of 2,000 of one group** get wide bounds as soon as input is skipped, since a
+small group has only about a dozen runs in a window. Most of that width is real. In one run with
+`--cpus 1`, windows that skipped had median bounds of ±11% to ±67%, and the real errors needed 20% to
+64% of them. With `--cpus 0.5` they had ±84% to ±163%, and needed 61% to 87%. Events without runs
+need about the same share of their bounds, 52% to 75%.
+
+### Other jobs
+
+`--example` runs the same trial with another job from `examples/`. [`yahoo.yaml`](../examples/yahoo.yaml) is
+the Yahoo Streaming Benchmark's: JSON ad events, a filter, a lookup from 1,000 ads to 100 campaigns, and
+10 s windows of event time. [`access-log.yaml`](../examples/access-log.yaml) has four regular expressions, and [`cdn.yaml`](../examples/cdn.yaml) a p99.
+
+```sh
+./weir bench capacity --example yahoo --rate 100000 --partitions 8 --warm-up 30 --runs 3 --systems exact:2,flink-sql:4
+./weir bench overload --example yahoo --rate 200000 --partitions 8 --warm-up 30 --runs 3 --systems weir:60%,weir:30%,weir:15%
+./weir bench capacity --example access-log --rate 40000 --partitions 8 --warm-up 30 --runs 3 --systems exact:4,flink-sql:6
+./weir bench overload --example access-log --rate 80000 --partitions 8 --warm-up 30 --runs 3 --systems weir:30%,weir:15%
+```
+
+**These were measured on a machine that was busy with other work**, at a load of 40 to 120 on 32 vCPUs. So
+go by CPU-seconds and not by delays. Systems in a run read the same broker at the same time, and swap
+cores between runs. [The journal](other-jobs-measured.md) has every run, failed ones too.
+
+Both systems' answers are exact here, and `verify` checked them against the log. Flink SQL uses its own
+Kafka connector and JSON format, and a map in memory for the lookup.
+
+| Job and burst | Weir `--exact`, events/cpu-s | Flink SQL | Ratio |
+|---|---|---|---|
+| Yahoo, to 500,000 events/s | 896,000; 866,000; 935,000 | 491,000; 476,000; 449,000 | 1.8, 1.8, 2.1 |
+| Access log, to 200,000 events/s | 186,000; 166,000; 170,000 | 129,000; 118,000; 121,000 | 1.4, 1.4, 1.4 |
+
+In the second Yahoo run both were late, by about a second.
+
+The overload curve gives the median over groups of a row's widest bound, in the burst's worst window.
+`--exact` used 0.92 CPUs for Yahoo and 1.90 for the access log. `verify` passed in every run.
+
+| Job and burst | CPU | Bound in each run, ±% | |
+|---|---|---|---|
+| Yahoo, to 1M events/s | 60% | 2.3, 1.8, 2.0 | On time |
+| | 30% | 5.5, 6.1, 4.5 | On time |
+| | 15% | 220 | **Late, and missed input.** 0.13 CPUs is too little for a close every 2 s. One run |
+| Access log, to 400,000 events/s | 30% | 1.5, 1.5, 1.5 | On time |
+| | 15% | 2.0, 2.0, 2.2 | On time, and no input was missed. The target is ±5%. Before the last change to the reader, one window in nine missed input and had ±5.3% |
+
+## On the way to 0.2.0
+
+Every run, where the benchmarks now give a range or a later figure.
+
+### Good capacity
+
+**The aim of five to six times the fastest Flink's is missed.** That job uses Weir's decoder, so it gains whenever the decoder does.
+Figures are millions of events for each CPU-second, on the least CPU that was good, in each of three runs.
+
+```sh
+./weir bench capacity --firehose --warm-up 30 --runs 3 --systems weir:1.05,weir:1.15,weir:1.3,flink-fastest:8
+./weir bench capacity --firehose --warm-up 30 --runs 3 --campaigns 820 --scenario spread-keys \
+  --systems weir:1.3,weir:1.5,weir:1.8,flink-fastest:8
+```
+
+| Keys | Weir | Its CPUs | The fastest Flink | Ratio |
+|---|---|---|---|---|
+| Hashed, 41 campaigns | 1.89, 1.87, 1.90 | 1.05, the least tried | 0.58, 0.56, 0.60 | 3.25, 3.35, 3.15 |
+| Spread, 820 campaigns | 1.34, 1.53, 1.53 | 1.5, 1.3, 1.3 | 0.48, 0.53, 0.56 | 2.82, 2.87, 2.74 |
+
+With 820 spread campaigns and too little CPU to be good, the slowest result took 0.5 to 1.5 s.
+
+### A million groups
+
+`./weir bench many-groups GROUPS` sends 400,000 events/s with spread keys to 400 partitions. Every group is in every window, and the other events follow Zipf's law.
+Two readers have one core each and two mergers two, with default flags and recounts off. A stock consumer on one thread reads every row, and each is checked.
+These are three runs of each case, side by side on a 32-core EPYC, from about 35 s after the nodes start. No value was wrong.
+
+| Case | Windows on time | Read after, s | Spend within ±1%, worst window | Mergers' µs a row, both replicas |
+|---|--:|--:|--:|--:|
+| 250,000 groups | 3 of 3 | 0.8 | 100% | 16-18 |
+| 250,000, in a burst of 20 million events a window | 6 of 6 | 0.7-0.9 | 99.99% | 20-21 |
+| A million, with `results: blocks` | 9 of 9 | 0.7-0.9 | 100% | 5.0 |
+| A million, with JSON rows | 9 of 9 | 1.6-1.9 | 100% | 6.7-7.1 |
+
+A million JSON rows were written after 0.9 to 1.2 s, and the consumer needed the rest, so they have little time to spare.
+In the burst the readers were nearly full. A window in which they skip even 0.1% has under half of its spend within ±1%.
+Partials, plans and decisions take 17 bytes a row of a million, blocks 18, and JSON 41 more. See [the journal](closing-many-groups.md).
+
+Mergers' work also grows with the readers. Behind forty, in a burst, a row is the sum of 88 cells. Each replica then takes 9.1 to 9.7 µs to add a row up, and holds 1.3 KB for it.
+The leader takes 1.0 to 1.2 µs more to write it. These are three runs on the same machine, without Kafka or collections:
+
+```sh
+JAVA_OPTS=-XX:+UseSerialGC ./weir bench groups --readers 40 --partitions 30 --events 400000000 --unkeyed 0.5 --shards 24 --windows 2
+```
+
+### Totals over a month
+
+`./weir bench history --gateway-cpus 0-3 --dir DIR` publishes 30 days of a million groups, in about five minutes, and a later run in the same folder uses them again.
+It then starts a gateway with an empty disk, 1 GB of heap and 1,000 streams. While a full window arrives every ten seconds, it asks for 10,000 totals a second, of today (22 hours) and of the 30 days in turn.
+These are three runs on a 32-core EPYC, with the broker and clients on ten other cores, and another benchmark on the rest. Kafka's 12 GB and the gateway's 10 to 11 GB of files were in memory, so no disk was timed.
+None of 3.6 million totals was wrong or refused, and every bill was right.
+
+| | Aim | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| From an empty disk to today's total | 60 s | 9.2 s | 10.2 s | 10.4 s |
+| And to that of 30 days | | 13.4 s | 15.0 s | 13.4 s |
+| p99 of totals in the first 30 s at that rate, ms | 50 | **1,108** | **804** | **1,047** |
+| In the next three rounds of 30 s | 50 | **134, 169, 82** | 28, 20, 15 | 41, 26, 27 |
+| Today's top ten, eight times between rounds, s | 0.2 | **0.18-0.49** | **0.20-0.58** | **0.22-0.53** |
+| A day's bill, from rollups alone | 60 s | 17.7 s | 18.3 s | 18.0 s |
+| A day's bill that ends where the rollups do | 60 s | **81 s** | **71 s** | 17.4 s |
+
+The host held up the machine's CPUs for 39 s in all in the first run, and for 2 and 8 s in the others. The top ten's median was 0.24 s.
+The last bill must find one window that has no rollup yet, and in a history that was all published just now, it reads every result to do so. A bill's heap is not held to 1 GB.
+The past has rollups of full size, but most of its windows are empty, and nothing is recounted. See [the journal](long-totals-under-load.md#thirty-days).
+
+### The CDN job
+
+The CDN job ran on 24 of a machine's 32 virtual AMD cores, three times, with a burst to 1M events/s. Flink's p99 is exact, and Weir's within 0.8%. `verify` passed in every run.
+
+```sh
+./weir bench capacity --example cdn --rate 200000 --partitions 8 --warm-up 30 --systems exact:3,flink-sql:6,weir:0.4
+```
+
+| System | Events/cpu-s | Median delay, ms | Events read |
+|---|---|---|---|
+| Weir `--exact` | 1,180,000; 956,000; 985,000 | 91; 111; 109 | All |
+| Flink SQL | 342,000; 282,000; 282,000 | 236; 269; 244 | All |
+| Weir on 0.4 CPUs | 2,434,000; 2,427,000; 2,420,000 | 796; 752; 754 | 44%; 36%; 35% |
+
+### Kinds of input
+
+`bench inputs` holds one node, which reads 20 partitions and merges, to one core. The firehose sends a steady load that nearly fills it, and judges
+every answer. The figure is the whole process's CPU over the events of the measured windows. Recounts are off, and the broker stamps every topic.
+
+These are medians and ranges of three alternating runs of `--windows 2`, with ten trials at a time on 32 virtual AMD cores. Those have AVX2 and no AVX-512,
+and Kafka's log was in memory (`--work-dir /dev/shm/bench`). This version ran on Java 25, and the older on 17.
+
+| Input | ns an event | `a85f4f5d` | Ratio | Good groups in the worst window: now; then |
+|---|--:|--:|--:|--:|
+| Protobuf | 672 (658-674) | 3,803 (3,699-3,817) | 0.18 | 100% |
+| Nested events of many shapes, 1 KB | 1,690 (1,524-1,781) | 4,436 (4,425-4,454) | 0.38 | 100% |
+| Avro | 630 (612-644) | 1,241 (1,177-1,278) | 0.51 | 100% |
+| A nested price | 631 (625-640) | 1,222 (1,179-1,330) | 0.52 | 94%; 100% |
+| gzip | 984 (946-1,037) | 1,822 (1,725-1,848) | 0.54 | 100% |
+| `--exact` | 768 (749-791) | 1,116 (1,035-1,131) | 0.69 | 100% |
+| No keys | 792 (785-819) | 1,047 (1,024-1,171) | 0.76 | 100% |
+| Uncompressed batches of 33, TLS, no keys | 1,575 (1,409-1,651) | 2,041 (1,970-2,119) | 0.77 | 100% |
+| Spread keys, 820 campaigns | 848 (797-872) | 1,002 (969-1,011) | 0.85 | 100% |
+| Hashed keys | 589 (578-630) | 618 (609-642) | 0.95 | 100% |
+
+Each version had a rate of its own, which is in `InputKind`. This one used 52% of its core with TLS, and 67 to 89% otherwise. With no keys it was exact,
+where the older decoded 14%. [The journal](large-load-scan.md) says where the CPU goes.
+
+A reader's share of [the large load](large-load.md) is a million events a second. One reader read all of it exactly, on 0.79 to 0.86 of a core, in each of the six
+burst windows of two runs on that machine. The command was `scripts/large-load-trial --dir DIR --readers 1 --merger-cores 3 --set 'results: blocks' --load calm=30 --load burst=30 --load pool=400000`.
+
+The slowest of the 30 placements of `bench placement` took 42 ms, in a cold JVM on four shared cores.

@@ -14,7 +14,7 @@ windows each reader changes its budget every second. Exact and unbounded answers
 trials are repeated with new seeds until every slice by scenario, measure, group size or stages has
 10,000 answers, flagged and unflagged apart, and so does any finer slice that looks short of its rate.
 
-![Coverage of every slice](../docs/images/coverage.svg)
+![Coverage of every slice](images/coverage.svg)
 
 ## Result
 

@@ -1,13 +1,28 @@
 # What each fault cost
 
-These are the runs behind the summary in [Faults](../docs/faults.md#what-a-fault-costs). They were made
-on several builds, and [the audit](audit.md) says what failed in each.
+These runs measured what [failover](../docs/internals/failover.md) costs. They were made
+on several builds up to `a85f4f5d`, whose readers did not lend, and [the audit](audit.md) says what failed in each.
 
 Measured on one machine with three brokers, four nodes and a 2 s deadline. *Windows* are those that
 were open at any time until the victim was back; one that two faults touched counts for both.
 *Delay* is from a window's end to its result at a `read_committed` client. *Back in* is from the end
 of the fault, such as the start of a new process, until the victim does its full share. Both are
 median / worst. Each cluster had six cores.
+
+## In brief
+
+| What fails | Expect | Measured |
+|---|---|---|
+| One node, at peak: killed, frozen, cut off, crowded or on a slow link | Results on time. Bounds are wider until it is back, and a window seldom misses input | Of 320 faults near a close, 1 made a window late and 7 left input missing. No bound was open, and no median was over ±14% |
+| Each node in turn, in a rolling restart | No cost, if the other nodes have CPU to spare | No window was late or missed input in four restarts of every node at peak. [Very small nodes](warm-up.md) do worse |
+| One broker: killed, frozen, cut off or split from another | One late or degraded window. Kafka takes 2 to 4.5 s to replace a broker, and the result follows about 0.5 s later | Of 131 faults, 128 cost at most one window and 3 cost two |
+| Two nodes and a broker at once | Many windows are late or miss input, and are flagged | The median delay was 0.9 s and the worst 17 s. 16 of 134 windows missed input |
+| The same, on a Kafka with stock settings | Longer delays, since Kafka notices faults later | The median delay was 1.5 s and the worst 39 s. 26 of 49 windows missed input. The load and the job differed too |
+| Every node, or every node and broker | Every window is published afterwards, marked late | After two minutes down, one of the first three new windows was on time again |
+| An operator re-creates, truncates, compacts, reconfigures or reassigns a topic | Windows that lost input are flagged | After each of 114 actions, a window had all its input again within 26 s |
+
+No promise broke in 12,000 simulated faults through the failover code of that time. [The runs since](last-runs.md) broke none either, but they were on a crowded
+machine and had far more late windows, so they do not confirm these figures.
 
 ## One node, at peak
 
@@ -44,7 +59,7 @@ where four skipped none, and that alone gives about ±3%.
 
 A broker that could serve only half of what was asked of it, for a minute, made no window late or
 missing after the first in four runs. Nor did four rolling restarts of every node at peak. See
-[slowness](../docs/slowness.md) for how to repeat these.
+[slowness](../docs/internals/testing.md#slowness) for how to repeat these.
 
 When two of 20 lightly loaded nodes were killed together, 15 times, no struck window was late or
 missed input.
@@ -148,3 +163,14 @@ missing, which takes 10 to 20 s at best.
 
 No promise was broken. [The journal](operator-faults.md) has the earlier runs, and what
 they found.
+
+## What else the runs showed
+
+- A cluster that only just fits its load pays most for losing a node. Three readers had to skip a quarter of the input where four skipped none, and that
+  alone widened bounds from ±0.8% to about ±3%.
+- A rescue needs quick round trips. Under a quota of a fifth of a core each can wait 0.1 s, and a third of rescues missed the cutoff. On 0.15 of a core or
+  less, so did some takeovers 3 s before a close.
+- With each node held to a twelfth of its input's bandwidth and 3 s of queueing, results were on time once it had noticed, and nearly all missed some input.
+- After an outage, old windows get only spare CPU. On nodes at their budget they came out one every 1.5 to 11 s, heavily shed.
+- With overlapping faults, a broker stalled inside the commit of between 1% and 6% of windows. Each got a late mark.
+- With two of three brokers down, nothing was published until they returned.

@@ -85,7 +85,7 @@ demand. Every promise held in all of these runs, and every window that a node's 
 
 Lowering `--cpus` did not make nodes shed half, and it slows a rescue. So the load was raised instead, to four times as
 much for each node, and the docs now give that command. The failures stand all the same: with a tenth of a core to read with, a
-takeover can miss the cutoff, and that is among [the limits](../docs/faults.md#limits).
+takeover can miss the cutoff, and that is among [the limits](fault-costs.md#what-else-the-runs-showed).
 
 We tried letting a reader that holds itself to `--cpus` borrow a second's allowance at a close (`1971c765`). In the last
 run's conditions 8 and 5 windows missed input, against 9 and 9 without. Both of its runs passed, and one of the two without. At

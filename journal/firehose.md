@@ -47,3 +47,8 @@ The fastest Flink job, alone on three cores, in a burst to 1M events/s. Every ru
 
 On five cores at 2M events/s, beside seven other contenders on another machine, it had 520,000 and
 480,000. So only ratios within one trial mean anything.
+
+## What it still costs
+
+Brokers decompress every batch to check it. On one machine they took about 0.9 cores for each million events a second, or twice that in batches of 30, and the
+pumps took about 0.1. A pool of 50,000 batches of 500 takes about 4 GB. A batch is never sent twice, so if a send fails its window is `unsure`, and no value in it is compared.

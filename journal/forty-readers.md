@@ -72,7 +72,7 @@ and twice its closing, since it led every shard. One broker and the sender share
 | 12 of 24, with `-Xmn1g` | 2 | 39, falling to 24 | 8.8, 3.8, 1.4, 1.5, 2.2, 3.6 |
 
 So **a window that skips is still late behind forty readers,** as [the second run at full size](large-load.md#the-second-run) also found. The larger young generation cut young pauses
-from 8.0 to 3.5 s in the minute. That is one run each, at different loads, so the default was left alone. It is the first thing to try next.
+from 8.0 to 3.5 s in the minute. That is one run each, at different loads, so the default was left alone. [A later study](mergers-under-overload.md) chose G1 instead.
 
 ## Wrong guesses, and what was not built
 

@@ -97,3 +97,70 @@ seconds at a time. A design that could meet it would hand a lagging reader's bac
 rescue does after it. That was not built.
 
 The two series, with the fault tests that ran on the same machines, used about 2,000 core-hours.
+
+## Every layout, before lending and zones
+
+The machines were virtual (AMD EPYC, Java 17), on a tunnelled network that takes its CPU from each
+machine. Equal machines differ in speed by up to two times. There were two series. The second had later
+code and **busier hosts**, which took up to 1.3 cores from a machine. On those hosts, the first series' code
+kept 73 to 79% of spend within ±1% where the later code kept 80 to 82%.
+
+| Part | Machines | Notes |
+|---|---|---|
+| Brokers | 40 of 8 cores, and then 67 of 6 | The input was in memory, with **one replica**. Weir's own topics had three. The firehose ran beside them |
+| Readers | 10, 31 or 32 | Each was pinned to one core. The kernel and the tunnel used the machine's others |
+| Mergers | 4 of 4 cores; 3 beside the 31 readers | 8 shards. Recounts were off |
+
+Each layout was one job that met three bursts in a row, and then a fourth with faults.
+Every window was judged against what the log had acknowledged.
+
+### Three bursts
+
+Each figure is from the worst of a burst's twelve windows. No window was late.
+
+| Readers | Keys | Hosts | Slowest result, s | Median spend bound, ±% | Spend within ±1%, % | Target |
+|--:|---|---|---|---|---|---|
+| 10 | Hashed | Quieter | 1.06, 1.05, 1.03 | 0.75, 0.75, 0.75 | 88, 89, 88 | ±1% and 85%: met |
+| 10 | Hashed | Busier | 1.02, 1.08, 1.54 | 2.0, 0.86, 1.02 | 66, 78; one window of the third missed input | **Missed** |
+| 10 | Spread | Quieter | 0.74, 0.65, 0.60 | 2.26, 2.04, 2.04 | 60, 60, 60 | ±3%: met |
+| 10 | Spread | Busier | 0.87 | 2.95 | | One burst only; machines were lost in the next |
+| 31 | Spread | Quieter | 1.02, 0.48, 0.56 | 0.76, 0.26, 0.43 | 100, 100, 100 | 99% good within 1 s: **missed** in one window of each burst |
+| 32 | Spread | Busier | 1.45, 1.31, 1.30 | 1.18, 0.83, 0.86 | 71, 98, 96 | **Missed** in 32 windows of 36, mostly on click rate |
+| 32 | Hashed | Busier | 0.87, 0.97, 0.89 | 0.74, 0.74, 0.74 | 98, 99, 99 | **Missed**: 89%, 96% and 97% of groups were good |
+
+In each run of 32 readers, one window outside the bursts missed under 1% of its input, and was flagged.
+With ten readers and spread keys, the median bound on click rate was ±20%; with hashed keys it was
+under ±0.4% on the quieter hosts.
+
+### A burst with faults
+
+One reader was killed just before a close, another was paused across the next,
+and a merger was killed just before the one after. The target is no late window, and no median spend bound over ±10%.
+
+| Readers | Keys | Hosts | Late | Slowest result, s | Widest median spend bound |
+|--:|---|---|--:|---|---|
+| 10 | Hashed | Quieter | 0 | 1.27 | ±0.75% |
+| 10 | Hashed | Busier | 0 | 1.58 | ±1.76%; one window missed input |
+| 10 | Spread | Quieter | 0 | 1.09 | ±2.7% |
+| 31 | Spread | Quieter | 0 | 0.91 | ±0.28% |
+| 32 | Spread | Busier | 0 | 1.18 | ±0.83% |
+| 32 | Hashed | Busier | 0 | 1.13 | ±0.74% |
+
+### Three replicas, and a broker that loses power
+
+Fourteen brokers of four cores kept 70 partitions on disk, with three replicas. They carried 2M
+events/s and fell seconds behind at 3.5M, so the burst was 2.5M. Two one-core readers ran with recounts
+on. One broker lost power, with its unsynced writes, 2 s before a close, and was started again 12 s
+later. No window was late. The struck window had missing input and open bounds, and was recounted.
+`verify` passed, and an earlier window replayed byte for byte.
+
+### Two hundred readers
+
+No window was late, but **the target of every window within 1 s was missed**.
+
+| Burst | Runs | Slowest result, s | |
+|---|--:|---|---|
+| 40M events/s | 3 | 1.63, 1.64, 1.73 | Some brokers were slow, and some windows missed input |
+| 20M events/s, with 24 shards | 2 | 1.73, 1.42 | Nine windows of ten were within 0.74 s. `verify` passed the first run, over 1.36 billion events. A window of the second replayed byte for byte |
+
+From the fourteen brokers, the full burst with three replicas on disk would take about 220 of four cores. Eight readers of four cores, with none spare for the network, read only 55% of the events.

@@ -37,7 +37,7 @@ These were weighed by argument. Only the last was built.
 ## The choice
 
 One class, `FairShareResourceLimiter`, bounds five things: anonymous connections, identified connections, streams,
-the memory behind unread answers, and waiting requests. [The API's page](../docs/api.md) has the
+the memory behind unread answers, and waiting requests. [The API's page](../docs/how-to/read-results.md) has the
 sizes. Callers take turns on the workers, also between the chunks of a large answer.
 
 A stream is refused, not swapped, when its caller would then hold as many as the largest holder.

@@ -113,3 +113,9 @@ To provoke the unexplained answers, three more runs overloaded a gateway of one 
 was wrong or refused. So no wrong figure has been seen. But no refusal has either, and the 5,034 are still unexplained. The tool counts both only at its end, which lost the count of the two slowest runs.
 
 The causes of all of these were [found later](long-totals-under-load.md).
+
+## Limits of a gateway's memory
+
+One shard's rollup may take half of `--history-mb`, which is about three million groups by default. A larger one is not saved, and its windows become `missing` after a day.
+So gateways should have equal room. A new gateway loads the saved sums before it is ready: over 24 hours of 6,560-row windows that took 6 to 9 s on two cores, and up to 17 s on one.
+With nothing saved it reads the whole day, which took about five minutes.

@@ -52,7 +52,7 @@ At full speed on a quiet machine, under a quota, one run each (`./weir bench cap
 | No keys | 1.7 | 33% | 100%, within 400 ms |
 | 820 campaigns | 1.65 | 0% | 100%, within 437 ms |
 
-[The benchmarks](../docs/benchmarks.md) have the final figures.
+[The benchmarks](../docs/internals/benchmarks.md) have the final figures.
 
 ## Wrong guesses
 

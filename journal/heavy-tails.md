@@ -8,7 +8,7 @@ only from windows that skipped, so a first burst began with nothing.
 
 `./weir simulate tails` has those two shapes, as *heavy* and *extreme*. Each run is a new job, with six
 exact windows of 10,000 events and then four that skip. It reproduced the fault. *Width* is the median
-group's longer arm over the 95% quantile of its errors. [docs/bounds.md](../docs/bounds.md#tails) has
+group's longer arm over the 95% quantile of its errors. [The page of estimators](../docs/internals/estimators.md#ranges-that-were-skipped) has
 the method.
 
 ## Before and after
@@ -30,6 +30,14 @@ digits, in any of five ways of skipping (`simulate skipping --rate 400000`).
 
 On real processes, a node with 0.13 of a core read about a fifth of 170,000 events/s after a minute of
 calm. Both shapes held 99.9% by row and over 99% by amount, and replay gave the same rows.
+
+By `a85f4f5d`, after a minute of calm and with 5 to 60% read, `./weir simulate tails` gave these over all its traffics:
+
+| Values | Rows covered | Weighted by amount | The median bound, over what its errors need |
+|---|---|---|---|
+| Log-normal prices | 97% or more | 97% or more | 1.4 to 2 times |
+| A median of 18, and a largest of 200,000 | 99% | 96% or more | 1.4 to 3.4; 5 to 25 if groups' tails differ |
+| The largest 1% of events are 88% of the sum | 99.9% | 93% or more | 20 for groups of dozens of events; 300 to 20,000 for groups of a few |
 
 ## Options
 
@@ -83,3 +91,7 @@ holds 94.0% there, beside 93.3% for the sum. When events come in runs it is stil
   have none, and are covered nearly as well (98.9%), by the pooled rate alone.
 - A test with one dear group among cheap ones failed for an older reason: the typical event was the
   mean of all. It is now at most four times the median group's.
+
+## What still fails
+
+At `04f58b82`, `./weir simulate tails --traffic '.*extreme.*runs.*'` exits 1. Of its rows 100.0% held, but by amount only 88.1 to 98.9% did. That is [a stated limit](../docs/concepts/limits.md#bounds).

@@ -80,7 +80,7 @@ At 200,000 events/s it took 0.23 to 0.31. The build before was not run on that h
 
 ## Other inputs, in whole nodes
 
-These are the ratios of `1cffa43f` to `a85f4f5d`, from [the benchmarks](../docs/benchmarks.md#kinds-of-input), beside [those before](shape-matching.md) from another day.
+These are the ratios of `1cffa43f` to `a85f4f5d`, from [the benchmarks](earlier-benchmarks.md#kinds-of-input), beside [those before](shape-matching.md) from another day.
 
 | | Before | Now | Aim |
 |---|--:|--:|--:|
@@ -95,7 +95,7 @@ nodes were only 52 to 73% busy, and fixed costs weigh more than they would at th
 
 ## Against Flink
 
-[The benchmarks](../docs/benchmarks.md#good-capacity) have three runs of `94598f3c`'s code for each kind of keys. Spread keys are now good in every run, and cost a fifth less than in the table below, but
+[The benchmarks](earlier-benchmarks.md#on-the-way-to-020) have three runs of `94598f3c`'s code for each kind of keys. Spread keys are now good in every run, and cost a fifth less than in the table below, but
 Flink's job gained as much from the decoder. Hashed keys were good on the least CPU that was offered, so the load of 2M events/s caps that figure. A smaller share should be tried.
 
 These are the runs that they replace, from before Flink had the decoder's shapes. The baseline is [Weir's first good version](baseline.md).

@@ -96,3 +96,78 @@ The agreement with 30% was chance, and the change was taken out. In both runs, t
 - **Mergers** used 2 to 2.7 of their four cores in the burst. Finding the names of cells was a fifth of that, collections a tenth, and looking for windows' offsets a twentieth.
   Every shard of a window that skipped took at least 3.5 s.
 - **The cliff.** Once any reader skips, every row is extrapolated, which is both wide and slow. So the large load needs readers that never skip, and by these costs that is about 60 whole cores.
+
+## The questions for a third run
+
+The judge now notes only offsets and times as results come, and reads them again at its own pace. Readers are no longer pinned beside the tunnel, but held to `--cpus 1`.
+One machine still cannot carry over an eighth of the rate, so these need many:
+
+1. Whether the large load's values are right, and its results on time, on forty whole cores, also with a dead reader and a dead merger.
+2. Whether sixty readers stop skipping, as their costs predict.
+3. Whether 24 whole cores make the reference load 99% good.
+4. What a hundred nodes on 1,200 partitions do to the close, and how many connections each opens to 42 brokers.
+
+## The third run
+
+`f4f6c038` on 111 machines, for 213 core-hours. It had the work on [mergers under overload](mergers-under-overload.md), and readers that put off their first skip.
+Each job met three bursts, and then a fourth in which a reader was killed a second before one close, and a merger a second before the next.
+A judge of eight cores takes about 18 s over a window of the large load, so each burst had its own. No exact value was wrong, and at least 98.3% of each window's bounds held.
+
+| Large load, 40 readers | Skipped | Last shard, s | Spend within ±1% |
+|---|---|---|---|
+| Calm | None | 2.7 in the first window, then 0.7 to 1.7 | 100% |
+| First burst | 0.4, 2.9, 2.7, 0.1% | 3.4, 4.2, 3.5, 3.5 | 55, 48, 51, 65% |
+| Second | 0, 0.1, 0, 0% | 1.3, 4.1, 1.6, 1.7 | 100, 69, 100, 100% |
+| Third | None | 1.3, 1.5, 1.7, 1.6 | 100% |
+| With faults | 0.1, 0.4, 0.1, 0% | 4.8, 4.9, 12.6, 7.7 | 58, 53, 57, 100%; the first and third missed input |
+
+- **The guess of sixty readers was wrong.** With a whole core, and no skipping to pay for, a reader used 0.66 to 0.92 of it, and 0.82 on average. So sixty were not run.
+- **The first burst is the worst,** because readers' heaps grow then, and pauses took 0.2 to 0.6 s of a window.
+- **Skipping a thousandth costs a third of the spend and two seconds.** The cliff is as steep as before, but readers now stand at its edge.
+- **Four mergers do not suit three zones.** The one that died was alone in its zone. A shard's two replicas must be in different zones, so the one that was alone in another got all 24 shards.
+  Then busy leaders and standbys fenced each other.
+- 0.1% of two readers' input crossed zones. Three quarters of what a merger receives does.
+
+| Reference load | Readers | Last shard in bursts, s | Worst window of each burst: spend within ±1% | Good, by group |
+|---|--:|---|---|---|
+| Spread keys | 24 | 0.6 to 1.7 | 61, 0, 73, 81% | Under 4%, for the click rate |
+| Hashed keys | 24 | 0.6 to 1.5 | 95, 96, 97, 0% | 78, 82, 85, 0% |
+| Spread keys, 1,200 partitions, one burst | 96 | 1.3, 1.6, 0.7; calm 0.3 to 0.5 | 0% | 0% |
+
+**Four of those 27 windows left 0.01 to 0.03% of their input unread,** and only one had a fault. Their upper bounds allow for the worst, and so are useless.
+No run on one machine had shown that.
+
+A reader held about 160 connections to the 42 brokers, and a merger 460 to 530. With a hundred nodes, a broker had 260 to 710. Each of the 96 readers used 0.22 cores for 83,000 events/s.
+
+## The questions for a fourth run
+
+1. Whether [finishing early](bug-unread-tail.md) ends the unread tails. Only the simulator has shown it.
+2. Whether 48 readers, and two mergers in each zone, carry the large load through the first burst and the faults. That decides what to buy.
+3. How many readers make the reference load 99% good, and what ten give now.
+
+## The fourth run
+
+`f0ba4c3a` on 101 machines, for 321 core-hours. [The manual](../docs/scaling.md) has its tables, and the hundred nodes of the third run. These are the large load's bursts, window by window.
+
+| Readers, mergers | Burst | Skipped, % | Last shard, s |
+|---|---|---|---|
+| 40, 4 | First | 0.3 and missing input, 4.7, under 0.05, 0 | 3.1, 3.5, 3.2, 1.4 |
+| | Second | 0, 0, 0.6, 0.3 | 2.002, 1.5, 4.4, 3.6 |
+| | Third | 0 | 1.3, 1.5, 1.6, 1.5 |
+| | Faults | 0; the first missed input | 4.5, 4.4, 3.3, 2.8 |
+| 48, 6 | First | 0.2, 0, 0, 0 | 2.7, 1.4, 1.8, 1.9 |
+| | Second | 0 | 1.4, 1.3, 1.5, 1.6 |
+| | Third | 0 | 1.3, 1.3, 1.6, 1.5 |
+| | Faults | 0 | 2.1, 4.5, 2.1, 1.7 |
+
+Calm windows were all on time with six mergers. With four, a few took 2.0 to 3.5 s.
+
+- **Finishing early did not end the unread tails.** On 24 readers, fault-free windows with one fell from 2 of 18 to none. But 36 readers had 3 of 9, of 0.01 to 0.03%, with no rescue in any log.
+  One of the 42 brokers was dead by then, and hosts took up to 1.2 cores from a reader's machine. Those readers had room, so a late loan (LENDING-2) is the first suspect. It was not traced.
+  A merger should log which range it lacked, and whose it was.
+- **More readers do not make spread keys 99% good.** With 36, two windows of nine were. Any skip anywhere costs every small group its click rate.
+- **Fewer batches did not bring a window that skips in on time.** Writing begins 1.2 to 1.5 s after the end. `results: blocks`, 48 shards and a heap touched beforehand were not tried.
+- **A dead reader or merger makes the large load late even with room to spare.** Rescue and takeover use up the second that its writing needs.
+- The broker died of the rig: hot partitions with hashed keys filled its memory, in the burst with faults. Its partitions had one replica, so four windows had open bounds. They were on time and flagged.
+- With spread keys the judge's median bound on click rate is infinite whenever anything is skipped. That is probably the rig too. Its pool of a million events gives over half of the small groups no click,
+  and any bound is infinitely wide beside an estimate of 0. Use a larger `--pool` to measure it.

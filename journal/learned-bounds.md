@@ -4,7 +4,7 @@
 the cap. Just below the CPU that a scan needs, the median spend bound went from ±0.75% to ±6,500%,
 while the real error was a few percent. Any bound that holds for all data has that cliff. The promise
 asks only for the stated rate across many answers, so the allowance can be learned.
-[docs/bounds.md](../docs/bounds.md) has the method.
+[docs/concepts/bounds.md](../docs/concepts/bounds.md) has the method.
 
 All figures are from `./weir simulate skipping`, which runs the real scanner, merger and planner: 328
 groups in 20 partitions, a fivefold burst, and a tenth of the reference events for each group. A *cell*

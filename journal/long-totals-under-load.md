@@ -74,7 +74,7 @@ Thirty days at a million groups had not been published after 470 s, twice. The r
 With a transaction for each quarter of an hour, 4,000 groups took 139 s on a crowded machine, and a million 252 s on a quiet one, or 293 s with the last rollups. Of the gateway's samples at 4,000 groups,
 30% are now `QuarterHourSums.bytes`, which is worked out again at each result. A folder's history can now be timed many times, and the tool waits for the index of rollups to stop growing, where it slept for a fixed time.
 
-[The figures](../docs/benchmarks.md#totals-over-a-month) are three runs at `fbcee92f`, each on a copy of one history. The 2,000 dashboards of [another entry](dashboard.md#summaries-from-one-span) ran meanwhile on 18 other cores.
+[The figures](earlier-benchmarks.md#totals-over-a-month) are three runs at `fbcee92f`, each on a copy of one history. The 2,000 dashboards of [another entry](dashboard.md#summaries-from-one-span) ran meanwhile on 18 other cores.
 The start and the heap meet their aims, and so does a bill from rollups. These do not:
 
 - **The first 30 s at full rate have a p99 of 0.8 to 1.1 s**, after only 1,500 requests. It was 491 ms with one day of history. Compiling is the likely cause, and was not told apart from merging.

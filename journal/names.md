@@ -10,7 +10,7 @@ statistical methods, and packages of `engine`, `query` and `lab` were in cycles.
 | Option | Outcome |
 |---|---|
 | A glossary alone | Not enough. A reader would have to look up most names in every file |
-| Rename classes, and keep the short words that the formulas define | Chosen: 355 classes, in commit 524e7220. Arm, phantom, reach, rank and arc stay, and are in [the glossary](../docs/glossary.md) |
+| Rename classes, and keep the short words that the formulas define | Chosen: 355 classes, in commit 524e7220. Arm, phantom, reach, rank and arc stay, and are in [the glossary](../docs/concepts/glossary.md) |
 | Also split the modules anew, with one for Kafka's non-public classes and one for `generate` and `verify` | Done in the second round: `kafka-io` and `tools` |
 | Call `Reservoir` a threshold, since it stores nothing | Not done. Plans and docs all speak of reservoirs, so it is `PpsReservoir`, and the glossary says how it differs from the textbook's |
 
@@ -204,3 +204,19 @@ a query's *history* and its *lineage*.
 After the fifth trial:
 
 BenchRunner → `BenchTrialScheduler`, RecordReaders → `RecordReaderFactory`, AccuracyScorecard → `WindowUsefulnessScorer`, BrokerLiveness → `KafkaHealthReport`, CalciteKeywordArgumentFix → `CalciteKeywordCodegenFix`, CalciteTranslator → `CalciteExpressionParser`, ConnectionThroughput → `FetchConnectionState`, ContractBreach → `ContractBreachKind`, DashboardPeriodTotals → `DashboardSummaryRenderer`, DistinctMessageLog → `RecentMessagesByKind`, DryRun → `LiveInputDryRun`, EventTimeSlot → `EventTimeSlotFormula`, ExactComposedWindows → `ComposedWindowBill`, FairSharePool → `FairShareResourceLimiter`, Fault → `FaultKind`, GeneratorProcess → `GeneratorLoadSource`, IllegalValueLocation → `LastIllegalValue`, InputSourceConfig → `InputSourceContext`, JobFileSetting → `JobFileYamlNode`, KafkaRowArchive → `KafkaEvictedRowReader`, LargestEvents → `LargestEventsReport`, LastPartialSums → `UnreadOffsetsProjection`, LeaderEpochLookup → `CurrentLeaderEpochPoller`, LedgerClaim → `LedgerClaimRecord`, LoadSource → `LoadSourceWithTruth`, LookupRowFormula → `LookupJoinProbe`, MeteredResponseSender → `FairShareResponseSender`, MissingInputCheck → `FlaggedBoundWidthCheck`, NetworkNamespace → `NetworkNamespaceRelauncher`, NodeMetrics → `MetricsAndStatusReporter`, PaneAnswer → `ShardPaneAnswer`, PartitionCensus → `PartitionCensusBuilder`, PartitionRecountReport → `PartitionRecountOutcome`, PastBreakdownShares → `SmallBreakdownPartDetector`, QueryCatalog → `QueryHistoryCatalog`, RatioVarianceHistory → `GroupSampleSizeEstimator`, ReaderFleet → `ReaderFleetSpec`, RecountScanTask → `RecountScanWorker`, ResultsClient → `ResultsTopicObserver`, RowArchive → `EvictedRowReader`, SheddingStages → `SheddingScenario`, SimulatedProducer → `SimulatedNodeProducer`, SkippedBlockEstimate → `SkippedBlockEstimateCodec`, TableSettingsParser → `LookupTableSettingsParser`, TimestampProbe → `ProducerTimestampReader`, TroubleWording → `TroubleFigureFormatter`, UnsampledJob → `RecountResultBuilder`, ValidatingBinaryReader → `ValidatingBinaryEventReader`, Verdict → `FaultRunJudge`, WarningForwardingStream → `WarningTeeStream`, WindowTimeliness → `TimelinessAndBoundStats`.
+
+## Crowded packages
+
+Five packages had 31 to 69 files, too many for their names to help. Each was divided where its classes' references already ran one way, so packages still have no cycles.
+The price is some 200 declarations that had to become public.
+
+| From | To |
+|---|---|
+| `gateway.store` | `row` (results as they are held) and `totals` (how they add up) |
+| `gateway.http` | `limit` |
+| `kafka.log` | `batch` (unpacking) and `probe` (questions to one chosen broker) |
+| `engine` | `clock` and `status` |
+| `engine.recount` | `bill`, which needs no node |
+
+`core.merge`, `core.compose` and `core.job` are as crowded, and were left. Three classes with two jobs each lost one: `TotalsFinisher` came out of `TotalsRules`,
+`StoredVersions` out of `ResultStore`, and `WriterIds` out of `TransactionalId`. TopicTailer is now `BatchFollower`.

@@ -19,7 +19,7 @@ and sends a dead letter. Comparing in the sampler was the first plan, but that w
 ## Events with no usable schema
 
 They were invalid, and so worth exactly 0, though the schema might still come. A result now has room for each at the cap, in every group. Doing the same in recounts lost: a recount is exact or absent, so
-one junk record would leave a window that missed input with its worst case for ever. What remains is a [limit](../docs/limits.md#events).
+one junk record would leave a window that missed input with its worst case for ever. What remains is a [limit](../docs/concepts/limits.md#events).
 
 ## A reused schema id
 

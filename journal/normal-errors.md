@@ -42,3 +42,11 @@ The median arm did not move. The finished method, with a new seed (`simulate wid
 ## What it costs
 
 Ordinary rows hold 96.7% where they held 98.6%. The margin had also covered a little of what it was not meant for: the rows of a campaign that starts to have rare dear events held 86.1, 87.5 and 86.7% in three seeds, and now hold 83.2, 86.3 and 85.0%.
+
+On log-normal prices, `./weir simulate skipping` now finds a bound 1.1 to 1.5 times as wide as the real errors need. It is commonly 2 to 4 times as wide with heavy tails, runs, or only a few ranges to a window.
+
+## Measured again, over more windows
+
+At `04f58b82`, `./weir simulate width --scale 0.05 --windows 20 --seed 13` gave medians of ±1.18% with hashed keys and ±2.56% with spread keys. Of 6,560 rows each, 97.0% and 96.4% held.
+Of the unflagged ones 97.7% and **94.4%** did. The last is of only 160 rows, so it is one miss too many. Seeds 14 and 15 were run to see whether that was chance. They gave 95.6% and 97.5%,
+which makes 95.8% of 480.

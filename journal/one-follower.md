@@ -56,3 +56,24 @@ Each was checked by searching for its calls, and with a detector of repeated lin
 | Scanning past input | Bills, recounts and lead-ins share `RangeScan`. `weir query` has threads of its own (`RoundReaders`): it samples offsets and counts rounds in order, where a scan proves stretches of time whole. It shares its fetcher with replay |
 | The lab | `lab/alternatives` has not come back |
 | Clients | Three live nodes with all roles and one shard had 19, 17 and 13 Kafka clients. `NodeClientsIT` holds a lone node with four shards to 25 |
+
+## A third search
+
+This time each piece of logic was looked for by itself. The follower of raw batches (`TopicTailer` above, now `BatchFollower`) turned out to double `BlockingBatchFetcher`, and not `TopicReader`.
+
+| Logic | Was in | Now only in |
+|---|---|---|
+| Positions in raw batches, one fetch for each broker, and an offset that the log has lost | The follower, and the blocking fetcher of replay, queries, bills and tables | `BatchReader` |
+| When a read that blocks gives up | Those two, `TopicReader` and `EndLookup` | `Patience` |
+| Dealing ranges to threads, stopping them, and passing on a failure | `RangeScan`, `RoundReaders`, and a bill's search for late events | `RangeQueue` |
+| Making a daemon thread | 16 classes | `DaemonThreads`. Two more are in `query`, which cannot see it |
+
+These copies had drifted too. Only the follower sent its last batch's leader epoch, so a query or a replay could read on through a log that had been cut back and had grown again.
+And the search for late events went on taking partitions after one of its threads had failed.
+
+**`TopicReader` still stands on Kafka's consumer.** Its positions, truncation and aborted transactions are the library's code, so putting it on `BatchReader` would add code of ours, under every ledger. That was again not built.
+Three of the gateway's reads also keep their own rule for when to stop, since that depends on receipts and not on an offset.
+
+A full `weir query` of 5.6 million events on three crowded cores, four times each in turn, took 12.9 to 13.6 s of CPU before and 12.6 to 14.0 s after, and printed the same bytes.
+
+No new copy of the fenced writer, the result codec, the aggregates or the table of partitions was found. The detector of repeated lines again missed all of the above.

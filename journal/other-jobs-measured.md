@@ -1,6 +1,6 @@
 # The Yahoo job and an access log, measured
 
-[The benchmarks](../docs/benchmarks.md#other-jobs) have the figures. All runs shared a machine of 32 vCPUs
+[The benchmarks](earlier-benchmarks.md#other-jobs) have the figures. All runs shared a machine of 32 vCPUs
 with builds and tests, at a load of 40 to 120. This entry has the choices, and the runs that went badly.
 
 ## What Flink was given

@@ -39,3 +39,7 @@ In the two blackouts the nodes waited about 10 and 25 s and none exited. In the 
 that closed 6 s after they were running was on time (1.3 s), with 12 late ones around it. In the second,
 the one that closed after 4 s was 14 s late, since a claim alone took 1.9 s, and the next was on time.
 So **a window that closes within seconds of a cold cluster's start can still be late**, and is marked.
+
+## Starting from the past
+
+Each past window is a transaction of its own, even if it is empty, so a job with `--start` publishes 15 to 60 a second. Composed windows come in order, so live ones wait for them.

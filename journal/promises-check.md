@@ -2,7 +2,7 @@
 
 [The check](../lab/promises/README.md) is repeated after each set of fixes, by someone who wrote none of them.
 
-| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges (52 from `f5008537`, 56 from `94598f3c`) |
+| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges (52 from `f5008537`, 56 from `94598f3c`, 62 from `f0ba4c3a`) |
 |---|--:|--:|--:|--:|---|
 | `b3d01f95` | 11 | | 259 | 1,001 | 21: P1, P2, P3, P9, P10, P11, P14, P15, P18, P20, P21, P23, P25, P28, P39, P40, P41, P44, P45, P48, P49 |
 | `f881921f` | 2701 | 40,399,017 | 259 | 1,021 | 11: P2, P9, P10, P14, P18, P20, P21, P28, P44, P45, P49. With Kafka unflushed, P3 and P39 too |
@@ -16,6 +16,60 @@
 | `b4b9d1eb` | 2803 | 46,950,890 | 317 | 1,415 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P28 (five windows at 700 kbit/s) |
 | `f5008537` | 2901 | 50,199,663 | 324 | 1,560 | 7: P59 (a stale row of a table), P25 (unread input on very small nodes), P29 (one window), P28 (700 kbit/s), P3, P39 (unflushed input), and P1 by the judge's error |
 | `94598f3c` | 3101 | 52,083,809 | 338 | 1,639 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P25 (unread input on very small nodes). `burst` could not judge |
+| `f0ba4c3a` | 3201 | 54,861,502 | 375 | 1,894 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P18 (a punctual result was marked late) |
+
+## The run at `f0ba4c3a`
+
+All 38 scenarios ran once, longest first, with `--seed 3201 --at-once 7`. That took 21 minutes on 24 cores, while the machine's load average was 75 to 107. Finished records were judged on the same cores meanwhile.
+Every scenario showed what it must. Of all bounds 99.87% held, no result was lost, repeated or revised, every recount and bill that was given was right, and replay's promise held. No promise broke for the first time.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P9, P10, P21, P45 | `broker-clocks` | One exact, unflagged result had 11,921 of 15,072 events, and totals over it were short. Its recount was right | A broker's clock stepped back into a final window | A [limit](../docs/concepts/limits.md#input), as before |
+| P3, P39 | `power-input` | Kafka lost 18,940 events. Five windows that lost none were given up too | The input is not flushed | A limit, as before |
+| P18 | `lost-source` | With no fault near, a client had one shard of two queries 1.47 s after the close. A mark then called both late | The cores were 99% busy, and the node that marks did not see them in time | A [limit](../docs/concepts/limits.md#delay), last seen at `8e1929e2` |
+
+**`burst` counts again.** Seven windows in a row had 33 to 42% of their events decoded, and all were whole and came within 0.5 s of their close. It sampled, and did not need to skip. `burst-small` did skip, and kept P25, which it broke in the last two runs.
+**`grow-split`** missed no input, where last time sixteen windows did. Both depend on chance, so one run does not prove their fixes.
+
+**The new scenarios broke none of P64 to P69.** Six windows had over 40,000 groups. Readers lent 85,430 events, five windows with a loan were exact, and three lenders were struck. Rollups took in 24 later recounts, and gave the right totals and bills alone.
+Under the narrower judge of P59, 50 rows were unknown, each behind a real gap. Runs before a lost row was doubted for its whole outage had about 20.
+
+**Time.** In all, 610 windows were late. P25 had 94 checks, P26 69, P27 8, P28 24 and P29 17, and all held.
+
+**Not judged.** P30, P34, P36, P37, P53, P54, P57 and P70 to P73 have no judge of their own. No scenario has over about 60,000 groups, or a sampled `weir query`.
+
+## What the check lacked
+
+After the run at `94598f3c`, `burst` no longer overloaded, one judge excused too much, and four features had no scenario. The trials below ran on five shared cores, with seeds 1 to 3, and found no bug in Weir.
+
+**`burst`.** More events cannot overload the nodes, since the producers and brokers fill the cores first. Every window of the old burst but one was then too crowded to be timed. Escaped characters cost a node far more than they cost Kafka, so each event now has 2,000.
+
+| Events a second, calm and at peak | Event | Decoded when calm | At peak |
+|---|---|--:|--:|
+| 32,000 and 160,000, as before | 3 KB of plain members | 100% | 75 to 100% |
+| 16,000 and 80,000 | 3,000 escapes | 26 to 54% | 7 to 9% |
+| 8,000 and 40,000 | 1,500 escapes | 100% | 34 to 49% |
+| **8,000 and 40,000** | 2,000 escapes | 100% | 29 to 54%, on full cores that at first sent only half of the peak |
+
+The nodes, the fivefold step and its timing are as they were. It is stricter in two ways: it needs four windows with under half decoded, where it needed one, and crowded cores no longer excuse a late or incomplete window.
+
+| New scenario | Promises | What it must show | In a trial |
+|---|---|---|---|
+| `many-groups` | P64, P67 | Windows of 40,000 groups, a recount, and a bill after the input is gone | 48,000 to 60,000 groups. The judge takes over 4 GB and a minute for six such windows, which is the limit |
+| `lending` | P65, P69 | Events lent, an exact window with a loan, and a lender struck within 0.5 s of reporting one | 89,323 events, four windows and three lenders |
+| `lost-source` | P66, P69 | Exact windows of the light source while the heavy one's input is gone | Five |
+| `rollups` | P67, P68 | Recounts that came after their rollup was saved, and totals and bills once only rollups are left | 27 recounts, six totals and three bills |
+
+Every scenario now asks `weir bill` too.
+
+- **Lending took three tries.** With plain events of 12 KB and then 3 KB, the hot partition took under 1,000 and about 12,000 a second, which one reader could read, so nothing was lent. Escapes did it. The rate now rises until a tenth is lent, so a faster reader cannot make the scenario idle.
+- **Rollups need a quarter of an hour to end.** In place of waiting, libfaketime puts every process just before midnight. The judge was wrong at first in three ways: a total past its tolerance is rightly wide,
+  a job's first pane may have no result, and a bill from rollups alone cannot begin in the middle of one.
+
+**The judge of P59** excused an unknown owner after any value was overwritten in an outage. It now watches the brokers' files, and wants a value that was really removed before the nodes caught up, and a later row of that campaign in the same partition.
+In one record, a first form of this could have excused 85 rows where the old judge could 153, and Weir doubted 14. That form also dated each gap, which had to go when Weir began to doubt a lost row for its whole outage.
+A record with no removal, or with each in a partition of its own, now breaks P59.
 
 ## The run at `94598f3c`
 
@@ -24,7 +78,7 @@ Finished records were judged on the same cores meanwhile. Of all bounds 99.84% h
 
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
-| P9, P10, P21, P45 | `broker-clocks` | One exact, unflagged result had 13,792 of 15,126 events, and totals were short for 6 s. Its recount was right | A broker's clock stepped back into a final window | A [limit](../docs/limits.md#input), as before |
+| P9, P10, P21, P45 | `broker-clocks` | One exact, unflagged result had 13,792 of 15,126 events, and totals were short for 6 s. Its recount was right | A broker's clock stepped back into a final window | A [limit](../docs/concepts/limits.md#input), as before |
 | P3, P39 | `power-input` | Kafka lost 16,339 events. Four windows that lost none were given up too | The input is not flushed | A limit, as before |
 | P25 | `burst-small` | With no fault, 2 of 18 judged windows had 3% and 1% of their input unread, for both queries. They were on time, flagged and recounted | Not traced. They were the first whole window of a burst, and the one in which it eased | Milder than before [its fix](bug-room-at-a-close.md), but not gone. A known issue |
 
@@ -60,7 +114,7 @@ Every scenario showed what it must. Of all bounds 99.86% held, no result was los
 | P25 | `burst-small` | With no fault, 8 of 18 judged windows had 1 to 11% of their input unread, for both queries. They were on time, flagged and recounted | Not traced | New, and since [fixed](bug-room-at-a-close.md) |
 | P29 | `lost-ledger` | The one judged window was 147 ms late, and marked. It did come before the backlog | Not traced. It closed 11 s after three nodes of 0.08 core were started on a backlog of 42 s | New in this scenario |
 | P28 | `slow` | At 700 kbit/s, one shard of one window came 7.3 s after its close. Four more windows were marked late, at 1.8 to 2.8 s; three of those were too crowded to judge | A commit timed out 30 s after the links slowed, and the shard moved | The known issue, milder than before. It is still more than the limit allows |
-| P3, P39 | `power-input` | Kafka lost 17,183 events. Five windows that lost none were given up: three empty ones in the outages, and the two in which input resumed | The input is not flushed | A [limit](../docs/limits.md#input), as before |
+| P3, P39 | `power-input` | Kafka lost 17,183 events. Five windows that lost none were given up: three empty ones in the outages, and the two in which input resumed | The input is not flushed | A [limit](../docs/concepts/limits.md#input), as before |
 | P1 | `composed` | `popular` "never had an exact result again" | The judge wants an exact result with rows. No campaign passed `HAVING` over 400 views after the faults (the most was 391), and the results were exact and rightly empty | The judge's error, since corrected |
 
 **P59.** This was the first run since the judge lost its 30 s of grace around faults, which would have hidden this. Broker 2 was split from the other brokers from 81.5 to 91.0 s, and nodes could still reach it.
@@ -84,9 +138,9 @@ Every scenario showed what it must. Of all bounds 99.80% held, no result was los
 
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
-| P9, P10, P21, P45 | `broker-clocks` | One exact result had 10,909 of 14,612 events | A broker's clock stepped back into a final window | A [limit](../docs/limits.md#input), as before |
+| P9, P10, P21, P45 | `broker-clocks` | One exact result had 10,909 of 14,612 events | A broker's clock stepped back into a final window | A [limit](../docs/concepts/limits.md#input), as before |
 | P3, P39 | `power-input` | Kafka lost 16,170 events. Four windows that lost none were given up too | The input is not flushed | A limit, as before |
-| P28 | `slow` | Five of 24 judged windows came 10 to 45 s after their close, all at 700 kbit/s. They were marked | A shard moved, and its claim was slow; see below | Open, as a [known issue](../docs/known-issues.md#seen-once-with-no-test) |
+| P28 | `slow` | Five of 24 judged windows came 10 to 45 s after their close, all at 700 kbit/s. They were marked | A shard moved, and its claim was slow; see below | Open, as a [known issue](../docs/known-issues.md) |
 
 **P28.** Counting from when all three links slowed, the logs show a commit of shard 1 timing out at 8 s. At 11 s the publisher of shard 0 was out of the group, presumably because its heartbeats
 queued behind fetches. It was back at 15 s, but published no more. Another node's claim of that shard took 17 s and ended at 33 s. That node wrote the live window first, and four owed ones
@@ -102,7 +156,7 @@ Those did not include `broker-clocks` or `power-input`. In each run 99.78% of bo
 
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
-| P9, P10, P21, P45 | `broker-clocks` | One exact result had 12,058 of 13,628 events | A broker's clock stepped back into a final window | A [limit](../docs/limits.md#input), as before |
+| P9, P10, P21, P45 | `broker-clocks` | One exact result had 12,058 of 13,628 events | A broker's clock stepped back into a final window | A [limit](../docs/concepts/limits.md#input), as before |
 | P3, P39 | `power-input` | Kafka lost 18,296 events. Four windows that lost none were given up too | The input is not flushed | A limit, as at `f881921f` |
 | P24 | `composed`, `lost-ledger` | In the second run, three windows in event time were flagged `too_many_groups` after a restart, and not in the replay. All numbers agreed | In a composer's snapshot, the new reason shared a bit with the error of late counts | Fixed in `319c9276` (`PaneInputCountsTest`), where one rerun of `composed` with that seed broke nothing |
 | P26 | `nodes` | In the second run, one window was 0.8 s late, and marked. It closed 4 s after a node's link was mended | Both shards' writes stalled at once, for 0.6 and 1 s, on cores that were 75% busy and a shared disk | Not traced |

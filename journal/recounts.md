@@ -3,7 +3,7 @@
 **The problem.** Bots pace on the day's total, and one window with missing input left it open until
 midnight. Billing had no exact figure at all. The log still holds every event, so the questions were
 who reads it again, how they know that they have all of it, and how they keep out of the live answers'
-way. [The design](../docs/recounts.md) is in the docs.
+way. [The design](../docs/concepts/recounts.md) is in the docs.
 
 ## Who does the work
 
@@ -63,6 +63,9 @@ burst. Its totals, of 328 groups and 924M events, equalled those of `weir recoun
 on those brokers' disks; `verify` checked the last four recounts independently. A recounted event cost
 0.93 µs. In both trials at 0.02, the burst's first window was late, by 52
 and 172 ms.
+
+By arithmetic, if normal load takes two thirds of the CPU, a fivefold burst takes about 15 times its own length to recount. A node that always decodes half its input, and gives
+recounts 5% of its CPU, recounts one window in forty.
 
 ## Under faults
 

@@ -54,6 +54,44 @@ In 15 odd traffics under four uneven ways of skipping, the worst of 120 cells he
 **On real processes,** with four shards, a fifth of 150,000 events a second read, and the truth from `weir recount`, the API gave 2,000 totals over six windows. The 200 plain campaigns held 98.6% at a width of 1.30.
 The 200 that came in batches of their own held 98.2% at 1.26. A replay of 25,600 of those rows was the same byte for byte.
 
+## Long totals through the API
+
+The same was then done over 60 and 360 windows of 1 s, with two shards and no recounts. Stock producers sent about 120,000 events a second, and the truth came from the stamps of their acknowledgements.
+There were 100 plain campaigns, and 100 that came 50 events at a time. Each has eight regions, and the largest is ten times the smallest. One reader read about two fifths, so a row rests on some 30 events.
+Each cell has the share that held and the width, of 2,000 or more, 600 and 100 totals. A width from 100 totals is uncertain by about a tenth.
+
+| Keys | Campaigns | 6 windows | 60 | 360 |
+|---|---|---|---|---|
+| Spread | Plain | 99.3%, 1.38 | 99.3%, 1.31 | 98%, 1.26 |
+| Spread | In batches of their own | 99.0%, 1.42 | 99.3%, 1.37 | 95%, 0.98 |
+| Hashed | Plain | 99.8%, **1.63** | 99.7%, 1.35 | 99%, 1.48 |
+| Hashed | In runs of their own | 99.8%, **1.59** | 99.2%, 1.30 | 100%, 1.49 |
+| Half of each | Plain, and hashed | 100%, **1.83** | 100%, **1.86** | 100%, **2.12** |
+| Half of each | In batches, and spread | 98.5%, 1.35 | 99.3%, 1.43 | 100%, 1.32 |
+
+So with one partitioner the goal is met over 60 and 360 windows. It is missed over six such thin windows, whose totals are still much phantom.
+
+**With two partitioners it is missed,** on the safe side. The errors of the largest plain campaigns had 0.85 of their stated variance, and those of the smallest 0.48. The likely cause is that on a topic that is not hashed,
+a stratum needs about 35 events to show its home, and a smaller one is compared across blocks that mix partitions unequally. Two cures were tried by replaying 70 windows:
+
+| The variance for totals | Errors' variance over it: largest campaigns, smallest | Verdict |
+|---|---|---|
+| As it is | 0.95, 0.48 | |
+| Without the floor for groups that lost few events | The same | A wrong guess |
+| Without the floor from pooled residuals too | 1.16, 0.62 | Too little for the large, and still too much for the small |
+
+## Partitions that only seem to err together
+
+In the pacing trial, one campaign's total for the burst's first window had an upper arm of 3.6% of its budget, where its regions' standard errors, if independent, gave 1.4%. Its replicates showed a correlation of 0.43.
+A block is a stretch of time, and had one hash for all partitions. When load steps, or a bot changes its share, every partition has the same residual in that block. But each partition has its own draws, so those errors are independent.
+
+With hashed keys, a partition's blocks now have hashes of their own. On other topics they do not, since a large stratum with a home and a small one without may be in the same batches.
+Shards judge "hashed" apart. If they disagree, near a tenth of strays, that window loses the covariance between their groups.
+
+In the next trial the six arms for that window were 1.4 to 2.2%, against 1.3 to 3.6%, with a fifth read in both. Those are two runs, and not the same draws.
+Steady traffic gains little: over six windows, `campaign-totals --seed 77` went from 1.30 to 1.24 on the reference load and from 1.38 to 1.27 on spikes, and 98.4% or more held in all of five traffics.
+The table above is from before this change. After it, hashed keys gave 99.7%, 1.58 and 99.7%, 1.50 over 6 windows, and 99.7%, 1.44 and 99.5%, 1.41 over 60. One open window spoilt the 360.
+
 ## The pacing trial
 
 The trial's node is meant to have 30% of the CPU that `--exact` needs in the burst. Its default of 0.16 was that on the machine where it was written. These runs were on a slower and crowded one, where `--exact` needs about

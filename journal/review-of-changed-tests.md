@@ -67,7 +67,7 @@ Both were then restored, by `GroupKeyValuesTest` and `sums-v4.bin`. The others a
 | `FetchQuotaIT`, `PaceTest` | Each regained an expected failure | The first review asked for them |
 | `RollingRestartIT` | It adds a restart with no node up, and one of every broker | Every earlier step and assertion stays |
 | `WindowOffsetFinderTest` | INPUT-5's expected failure forbade a false end. Now one may be given, but only with the log's end. The fake broker's search also finds batches behind an open transaction | `CountingTest` demands room in the bound up to that end. False ends in both directions are now tried |
-| `SimulationIT` | KNOWN-9's two expected failures became tests of [a limit](../docs/limits.md#bounds) | The studies and their sizes are the same, and each miss now has a floor, of 80% and 85%. The misses themselves remain |
+| `SimulationIT` | KNOWN-9's two expected failures became tests of [a limit](../docs/concepts/limits.md#bounds) | The studies and their sizes are the same, and each miss now has a floor, of 80% and 85%. The misses themselves remain |
 | `LearnedBoundsTest` | The arm for strays is 4 to 16 dear events on the group that had them, where it was 2 to 10 on one that had none. A window that skips now needs the latest method | Strays are remembered by stratum, and the group with none must now be within 0.2%. The changelog announces the change of method |
 | `OpenApiTest`, `BillsIT`, `RecountsIT`, `UncertainCutsIT` | One more operation; `weir bill` must agree with `weir recount` | They only add demands |
 
@@ -95,3 +95,56 @@ A reader who wrote none of them read every test and judge that lost lines, the f
 | `SqlQueryTest`, `tutorial-queries.yaml` | `PERCENTILE` is now accepted, and `LAST_VALUE` shows that refusal |
 
 The rest add cases, or follow changed signatures.
+
+## A fourth review, from `5a86b82f` to `a25eee66`
+
+The earlier reviews had left this stretch out. A reader who wrote none of them read every hunk that changed an existing test, the simulator or the rig of real faults. No test class was deleted, and no seed or load was eased. Two fault tests were.
+
+| Eased | What had changed | Now |
+|---|---|---|
+| `WindowsByArrivalIT.aResultThatRacedWithItsCutCostsNoBill` | Its bill began at an earlier boundary, since the raced window's own start may be an uncertain cut. So the ten events could have been billed to an earlier window unnoticed | Restored. It also bills from the raced window, and accepts only that cut's doubt |
+| `FetchQuotaIT` | Its case with brokers' stamps became an expected failure, in `a25eee66` itself | Already restored, with the fix of that bug |
+
+| As strict, or stricter | Why |
+|---|---|
+| `DashboardIT` | It lost a hundred lines to `BrowserFixture`, with the same 30 s of patience and the same check of the console. Its CSV must now have just the region that is shown, as the changelog announced |
+| `WindowsByArrivalIT`, the case of `--start earliest` | It also waits for the oldest window, which a backlog publishes last. Its assertions are the same |
+| `MemoryLimitsTest`, `SummaryTest` | A summary of 15,000 groups and a view with `from` are now served. Each test demands another refusal in its place |
+| `DisturbanceStudiesIT` | An expected failure must now pass, on the same seeds. The new expected failure is an added run |
+| `RescuePlannerTest`, `RandomChangesTest` | Expected failures must now pass, with the same timing and draws |
+| `SeededFaultRun`, `BacklogTest`, `SimulatedFault`, `DisturbanceInjector` | Without the new `--composed`, they draw the same numbers in the same order, and set the same traps. The simulator's timeouts moved, with their values |
+| `Invariants`, `FlaggedBoundWidthCheck` | Room for missing input is not asked of composed queries, or of a measure that some source cannot feed. Neither case existed there before. So `weir verify` does not check that room for such a measure |
+| `ArchitectureTest` | `verify` may share one more method with nodes, which gives a table's past rows. The check of promises holds those to the writer's own record |
+
+The rest add cases, or follow changed signatures.
+
+**The corrected judge of P1 is as strict.** For a query without `HAVING` it asks for an exact window with rows, as before. With `HAVING` it does too, unless the producers' own record shows that no window
+since the faults has a row. An empty result then counts only if the window had events and all were decoded. Nothing that Weir says can open the excuse, and a wrong row still breaks P32.
+
+**The judge of P59 is narrowed,** as the third review asked. [The journal of the check](promises-check.md#what-the-check-lacked) says how.
+
+## A fifth review, from `04f58b82`
+
+The same reader went on with every hunk that changed an existing test, the simulator or `weir verify`, up to `f0ba4c3a`.
+
+| Asks less | What had changed | Verdict |
+|---|---|---|
+| `LongTailReadingTest.aSlowReaderLends…` | Its readers become uneven in the middle of the burst, and by more, where they were so from the start. No reason was recorded | The burst's start was no longer tried. Restored beside it, as `soDoesOneThatWasSlowBeforeTheBurstBegan` |
+| `TableKeeperIT`, the judge of P59, and `LostRecordsTest`, which is gone | A lost row is unknown for its whole outage, and not only until its next record | Accepted, as a change of design that only flags more. One test still demands that the doubt is over at once, and only keys behind the gap may be doubted. That a gap says nothing of another partition is now left to the judge |
+| `AcceptedCutsTest.cutsThatWereAllMadeAfresh…` | Its first cut is taken a window later | Accepted. The old input was the very case of CUT-1, whose expected failure now passes unchanged. The new one is at the rule's edge |
+| `SharedBacklogTest`, the case of LENDING-1 | An expected failure tries four times of death, not one | Accepted, since [the bug moved](bug-room-at-a-close.md). But the time that now passes is not demanded |
+
+| As strict, or stricter | Why |
+|---|---|
+| `FetchQuotaTest` | It now halves the quota itself, with the same floor. A new case in `FetchQuotaIT` has a real node do so, which the third review found untested |
+| `SchemaCacheTest` | An expected failure must now pass, and recover too. Its guard against hanging is a minute, like its neighbour's, where it was a second |
+| `LendingTest` | LENDING-3's expected failure became an assertion of the test before it |
+| `QuietCollectorTest`, `RecountBacklogTest` | They give exact times and ranks for rules that changed |
+| `BoundedRegexTest`, `QueryAndRemoveIT`, `ReferenceTest` | They try more inputs, with the same seeds and floors |
+
+Two tests failed on a machine at a load of 140 to 190. The reviewer replaced them, and [someone else checked both](trying-overload-and-mixed-builds.md#three-replaced-tests). Neither failure was reproduced.
+
+| Test | Its wrong assumption | Now |
+|---|---|---|
+| `BrokerClientTest.eachNewConnectionToABrokerIsCounted` | That no handshake takes a second, after which it is rightly made again | Each of two rounds must add exactly one connection. A round slow enough for that timeout is not counted |
+| `SketchesIT` | That a window with a `sketched` row is never recounted. The failing one had three such rows of four, so presumably its other shard missed input | A recounted window must have a row that is not `sketched`, or a shard that missed input |

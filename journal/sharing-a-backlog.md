@@ -66,6 +66,20 @@ no room. The quiet runs were made once each. In the first, the slowest result to
 **The pacing job has not had twice a core's load in one partition.** One sender, which waits for each acknowledgement, got 1.1 to 1.2M events/s into it, with keys or without.
 Whether the sender or the broker is the limit was not found out.
 
+### Twice a core's load in one partition
+
+Six nested `SHA256` calls in a `WHERE` that is always true bring a core down to about 300,000 events/s, measured while it was overloaded. The firehose then sent 600,000 a second, without keys, into one partition.
+Each line is one run, and counts the burst's first window too.
+
+| Readers | Windows | Skipped nothing, and 100% good | Slowest result, s |
+|---|--:|--:|--:|
+| One node of four cores | 5 | 5 | 1.1 |
+| Four nodes of one core | 5 | 3 | 2.2 |
+| The same, with the cure | 7 | 7 | 1.1 |
+
+In both misses a helper skipped, just after the close. The lender had not yet heard where the window ended, so it could not cut its last backlog into pieces, and lent 0.8 s of work as one range.
+It now waits up to 0.15 s for that answer, if one partition has over a round's work beyond what is known.
+
 ### With other features
 
 These ran on real processes on eight cores, each with a change of job half-way. A group column made of nested `SHA256` calls slows a reader enough for one partition to overfill it.

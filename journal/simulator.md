@@ -4,7 +4,7 @@
 cannot be had again. And nobody has 1,000 machines to hand.
 
 **Choices.** `core` has no clock, threads or I/O, so its real classes run unchanged;
-[the docs](../docs/simulator.md) say what is modelled around them.
+[the docs](../docs/internals/testing.md#the-simulator) say what is modelled around them.
 
 - *Real events, made small.* Sampling whole blocks statistically would be far faster, but would test a
   model of the scanner and not the scanner. JSON would be too slow for 400M events in a window. So an

@@ -47,6 +47,28 @@ With skipping it has half the registers, and the 240 smallest hashes with a note
 as `low`, which is 0.86 of the truth for users with 1.5 events each at keep 0.3. It assumes that one user's events are read independently or together. A retry half a range later is never read with its original, so all users look new,
 and by arithmetic `low` would be up to twice the truth. So `low` is the users that were seen, 0.38 of the truth there, and their formula gives only the estimate.
 
+## The finished method
+
+`./weir simulate sketches --seed 2 --rows 600` finds at least 96% of rows covered on each of 18 kinds of traffic, at keep probabilities from 0.1 to 1. These are its medians for 20 groups of 20,000 events, each in 50 ranges, at keep 0.3:
+
+| Values | p50 | p95 | p99 |
+|---|---|---|---|
+| Log-normal | ±2.8% | ±4.2% | ±8.3% |
+| Pareto, index 1.3 | ±2.4% | ±11% | ±28% |
+| A stall in each window | ±3.6% | ±14% | Open |
+| Runs of 50 alike | ±27% | ±140% | Open |
+| Growing sevenfold in a window | ±29% | ±43% | Open |
+
+| Users | `low` and `high`, over the truth |
+|---|---|
+| One event each | 0.29 to 1.07 |
+| 5 events each | 0.76 to 1.79 |
+| 20 events each | 0.96 to 1.13 |
+| The same, but a tenth of the events are a rush of new users | 0.51 to 1.24 |
+
+A run can be skipped whole, so each group allows for the largest that any group of about its size has shown in that window. One with fewer than eight such peers in its shard allows for a whole skipped range:
+alone, the log-normal p95 above is ±11%.
+
 ## Totals
 
 The gateway already had a rule for each way in which a count can be short: groups without a row, unused events, missing windows, another version of the job. A sketch gets a slot to which rows add 0.
@@ -59,4 +81,4 @@ In a second run 99.8% of 108,102 inexact totals held. The verifier first counted
 
 ## Beside Flink
 
-[The benchmarks](../docs/benchmarks.md#other-jobs) have the CDN example. Flink's `PERCENTILE` is exact, and the verifier's own agrees with it. Two separate statements would have made Flink read the topic twice, so they are one union.
+[The benchmarks](earlier-benchmarks.md#the-cdn-job) have the CDN example. Flink's `PERCENTILE` is exact, and the verifier's own agrees with it. Two separate statements would have made Flink read the topic twice, so they are one union.

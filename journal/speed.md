@@ -5,7 +5,7 @@ its blocks in a burst of 2M events/s while using only 0.57 of the core. No answe
 
 The figures here are from single runs at `--scale 0.05`, on 8-core virtual machines that also ran the
 broker and the generator, and differ by 15% from run to run. They chose the next step. The results,
-from alternating runs on a quiet machine, are in [the benchmarks](../docs/benchmarks.md).
+from alternating runs on a quiet machine, are in [the benchmarks](../docs/internals/benchmarks.md).
 
 ## The compiler was the second largest cost
 
@@ -80,7 +80,7 @@ it saved nothing and put 150 of 328 groups off target. A sample under 3% is now 
 
 ## Earlier runs
 
-At `--scale 0.05` under a quota, one run a figure, on the way to [the present ones](../docs/benchmarks.md).
+At `--scale 0.05` under a quota, one run a figure, on the way to [the present ones](../docs/internals/benchmarks.md).
 Each cell is the CPUs given, the share of good answers and the worst delay.
 
 | Commit | Load | `--exact` used | Weir |

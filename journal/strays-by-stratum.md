@@ -58,7 +58,7 @@ without being widened, while the rule of three leaves room for over 5% of the gr
 **That has a price for small shards.** With 30 hashed groups, no strays at all, and one hot partition of which a tenth is read, 97% of the rows of a burst's first twelve windows were unflagged, and now 0.4% are. Their bounds are
 still ±0.11%. A shard of 540 groups or more pays nothing at that keep probability.
 
-One campaign's first dear events (KNOWN-9) are [a stated limit](../docs/limits.md#bounds).
+One campaign's first dear events (KNOWN-9) are [a stated limit](../docs/concepts/limits.md#bounds).
 
 ## Replay
 

@@ -67,3 +67,5 @@ The wrong guess was that the faster reader would let this node read its normal l
 - A phantom that does not grow with a window's thinnest range.
 
 Even then, the burst's first window alone would leave arms of 3% on this machine.
+
+[A later entry](small-node-cpu.md) has the fixed share, and a run that passed.

@@ -14,6 +14,18 @@ Only their authors had tried these. This trial used real processes on one broker
 | Two errors advised deleting all topics with the job's prefix | | They no longer do, since the input and another job had it too |
 | After a measure was added, the dashboard's windows stayed blank | Older rows lack it | They are drawn without it |
 
+## Two worries, tried later
+
+**A switch to `CreateTime` and back.** Brokers stamped two events, and a producer stamped one between them. If that was ten minutes ahead, it ended the range, and `query` gave an exact 1. If it was ten minutes behind,
+it was counted at the range's very start. Now any producer's stamp that is met, at either edge or inside, makes the query begin again by the records' own timestamps, and say so. That is one more fetch for each partition.
+Leaving out just those records would have saved the second pass, but would miss the ones that belong to the range and came after it. A sample that meets no such record still goes by brokers' stamps.
+
+**Another program's topic.** The first refusal let three kinds through: one that brokers stamp, the job topic itself, and one that only a later version needs. A topic with records now passes only as what an earlier job left:
+brokers stamp it, and it or a sibling has a record with a job's id (`ForeignTopics`). Refusing every topic with records would be simpler, but `remove` keeps results that another job reads, and a new job may go on in them.
+An empty topic still looks like one that an operator made for the job, and is taken. So is one that brokers stamp and whose records have all expired, as kept results do.
+
+`QueryAndRemoveIT` has both.
+
 ## What held
 
 - `query` on 300,000 events out of order, in committed and aborted transactions: plain, `TUMBLE`, `HOP`, `CUMULATE`, event time, `record_time`, 49,000 groups, both kinds of table and `UNION ALL`.
@@ -26,5 +38,4 @@ Only their authors had tried these. This trial used real processes on one broker
 
 - `remove` cannot see a node that is only a gateway. It goes on serving totals, marked stale.
 - With a dead broker, `--within 12s` ended after 18 s.
-- By the code, and not tried: another program's topic is still taken over if brokers stamp it, or if only a later version needs its name. A range that spans a switch to `CreateTime` and back is read as if brokers stamped it all.
 - `--zone` was not tried.

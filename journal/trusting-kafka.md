@@ -3,7 +3,7 @@
 **Problem.** Weir survived kills and pauses, and then published wrong, exact, unflagged answers when
 topics were reconfigured, created again, cut back or moved. Each had one cause: something that a
 proof rests on was checked once at the start, or never. The
-[architecture page](../docs/architecture.md#assumptions) lists what is checked now. `OperatorsIT`
+[architecture page](../docs/internals/architecture.md#assumptions) lists what is checked now. `OperatorsIT`
 has three tests, and all three fail on the commit before this work.
 
 ## A record stamped by its producer

@@ -25,7 +25,7 @@ The two late windows of the second run took 2.1 and 3.7 s. The first was a burst
 | Finding | Cause | Now |
 |---|---|---|
 | `weir bill` refused a range for 31,932 late events. Both builds' `recount` printed it, and the new one found 128 | Results before format 4 do not give late events' times, so all later ones count against the range | For a range that begins before format 4, `bill` reads the input before it refuses for that. Checked on an old node's results with 3,000 planted late events: the window before them bills as it did, and their own is refused |
-| Past totals that were exact became degraded, with a larger `high`. `low` and `estimate` stayed | The same. A gateway reads no input, so it cannot know better | A [limit](../docs/limits.md#totals), and a sentence in the changelog. The trial allows that change only in a total that is flagged for it |
+| Past totals that were exact became degraded, with a larger `high`. `low` and `estimate` stayed | The same. A gateway reads no input, so it cannot know better | A [limit](../docs/concepts/limits.md#totals), and a sentence in the changelog. The trial allows that change only in a total that is flagged for it |
 | Every gateway logged a warning when the format was raised | It registered the audit's gauges again | Fixed |
 
 Reading the input before every refusal of `bill` would be one rule in place of two. It was not chosen, since each true refusal would then cost a scan.

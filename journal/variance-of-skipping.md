@@ -14,7 +14,7 @@ of the close.
 
 With hashed keys a reader's block mixes partitions of very different odds, but a stratum is in only one
 of them. So a cell says which partition it came from, and a stratum that has a home is judged by that
-partition's ranges alone. [The formulas](../docs/bounds.md#in-formulas) are in the docs.
+partition's ranges alone. [The formulas](../docs/internals/estimators.md) are in the docs.
 
 ## Results
 

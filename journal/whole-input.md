@@ -82,3 +82,9 @@ for the next exact window agreed with the producer.
   stamp that is an hour ahead. Stamping each record by the log's clock meant five call sites and a trap
   for the sixth. Every topic of the job now has `LogAppendTime`.
 - **The recount backlog** names the id of the recounts topic, and is dropped when that changes.
+
+## What escapes these checks
+
+- Events that Kafka acknowledged before it had replicated them.
+- A tail that no node saw, and that was lost while a build of job format 3 or earlier was the last to have run.
+- An input that was replaced while a job from before 0.1.0 was being upgraded. Such a job has no record of its input's id, and takes the topic that the first new node finds.

@@ -97,3 +97,23 @@ had 287, 281 and 34,300. The answer is now checked like any other place, at the 
 
 **Not done.** The simulator has no windows by arrival, so the seeded fault runs do not cover them.
 Gateways still follow the job's own results with Weir's fetcher, which works on Kafka 3.9.
+
+## What each mishap comes to
+
+| If | Then |
+|---|---|
+| The topic is compacted | Nodes refuse to start. If it is changed later, or for a while, windows with absent offsets are `missing_input` and cannot be recounted |
+| Retention deletes offsets before they are read | Their windows are `missing_input`. If they were not cut either, they are in doubt at every boundary that was missed, so each of those windows has room for them |
+| The log is truncated, or the topic is created again | The windows that were not yet published are `missing_input`, and those that lost events cannot be recounted. With a new topic that is every window until a node or a bill first saw it, so start a node before its producers. A log that has grown past its last cut again is noticed too: a new leader is asked where that cut's epoch ended. A lone broker of Kafka 3.9 keeps its epoch through a crash, so there it is [noticed by the batches](bug-regrown-tail.md) |
+| A cut falls before offsets that a reader has put in the window. A cut by timestamps is never placed before the readers' checkpoints, a published result's offsets or what the cutting node's own readers saw, and the reader's node cuts first. So that takes a race with another node, or nodes whose readings of the log's clock differ by 0.1 s | The reader withdraws the window, which is `missing_input` and is then recounted. If its result was committed while the cut was being made, its estimates count some of the next window's events too, and it claims no bounds. Recounts and bills then go by the cut, unless the partition's leader changed meanwhile: that looks just like a lost tail, and is `input_lost` |
+| A leader changes, or a broker restarts | Nothing is lost. A boundary that falls in the gap is cut by timestamps, and may be [uncertain](../docs/concepts/windows.md#uncertain-cuts) |
+| The cuts topic cannot be written | No window closes, and each is `missing_input` at its deadline |
+
+Compaction is noticed in the batches that are fetched. Offsets that an overloaded reader skips are taken to
+be events until their recount. Records in the formats from before Kafka 0.11 are not read, and count as corrupt.
+
+A node holds cuts in a share of its heap: about a million offsets by default, which is
+twelve days of 10 s windows for ten busy partitions. Recounts and bills read older cuts again from their topic, which keeps them for
+a week. Such a recount always says `cut_by`. Live readers do not: after a longer outage, or with an earlier `--start`,
+the results of the windows beyond that many are `missing_input`, and their recounts are exact. There are no cuts from before
+the job began, so `weir recount` refuses that time unless the topic was empty then.

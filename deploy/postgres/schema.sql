@@ -1,5 +1,5 @@
 -- The pacing query's flat rows. For another query, change the group fields and the measures.
--- See docs/exporting.md.
+-- See docs/how-to/export.md.
 CREATE TABLE pacing_rows (
   id text PRIMARY KEY,
   source text NOT NULL,

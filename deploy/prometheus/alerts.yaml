@@ -1,5 +1,5 @@
 # Alert rules for Weir, with one Prometheus job for each Weir job. What to do about each is in
-# docs/operating.md. Sampling is not an alert: it is what Weir is for.
+# docs/how-to/monitor.md. Sampling is not an alert: it is what Weir is for.
 groups:
   - name: weir
     rules:
@@ -170,7 +170,7 @@ groups:
           summary: "{{ $labels.instance }} has not caught up with the results, and refuses requests."
 
       - alert: WeirBoundsTooNarrow
-        # The gateway makes the test, since it needs each window's own share: see docs/api.md.
+        # The gateway makes the test, since it needs each window's own share: see journal/self-audit.md.
         expr: max by (job, query, basis) (weir_audit_alarm{basis!="exact"} == 1)
         labels: {severity: page}
         annotations:

@@ -1,1 +1,1 @@
-"""What the trials of changes and upgrades share: a job's processes, its clients, and the judges."""
+"""What the trials share: a job's processes, its clients, and the judges."""

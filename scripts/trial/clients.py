@@ -16,8 +16,9 @@ from trial.cluster import NODES, Cluster
 
 
 def documented_calls(checkout: Path) -> list[str]:
-    """The examples in its page about the API, apart from the stream."""
-    calls = re.findall(r'(?m)^curl "\$API(/[^"]+)"', (checkout / "docs/api.md").read_text())
+    """The examples of the API in its manual, apart from the stream."""
+    manual = "".join(page.read_text() for page in sorted(checkout.glob("docs/**/*.md")))
+    calls = re.findall(r'(?m)^curl "\$API(/[^"]+)"', manual)
     return ["/api/queries/pacing" + call for call in calls]
 
 

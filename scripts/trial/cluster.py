@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from datetime import datetime
 from pathlib import Path
 
@@ -89,9 +89,9 @@ class Cluster:
         with urllib.request.urlopen(self.address(node) + path, timeout=20) as reply:
             return str(reply.read().decode())
 
-    def launch(self, node: int, job: Path, weir: Path = WEIR, roles: str = "reader,merger,gateway") -> None:
+    def launch(self, node: int, job: Path, weir: Path = WEIR, roles: str = "reader,merger,gateway", flags: Iterable[str] = ()) -> None:
         self.nodes[node] = self.start(f"node{node}", "run", *self.kafka, "--job", job, "--cpus", self.cpus, "--roles", roles,
-                                      "--data-dir", self.folder / f"node{node}", "--http-port", self.port + node, program=weir)
+                                      "--data-dir", self.folder / f"node{node}", "--http-port", self.port + node, *flags, program=weir)
 
     def await_work(self, node: int) -> None:
         wait_until(lambda: re.search(r"(?m)^weir_partitions [1-9]", self.get(node, "/metrics")), f"node {node} has partitions")

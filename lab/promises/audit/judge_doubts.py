@@ -101,7 +101,7 @@ def shortfalls(record: Record, bill: dict[str, Any], query: Query, label: str, v
     """A bill that was given says what it left out, and needed `--accept` just if that is past the tolerance."""
     start, end, accepted = bill['from'], bill['to'], bill['accepted']
     lateness = 1000 * record.job_at(start).lateness * query.event_time
-    tolerated = TOLERANCE * record.truth.count(start, end)
+    tolerated = TOLERANCE * record.truth.count(start, end, query=query)
     unsound = record.unsound_cuts(query.name)
     v.check(41, 'uncertain_cut' not in accepted or (unsound & {start, end} if query.has_totals else unsound),
             f'{label} was refused for a cut that no result doubts')

@@ -1,6 +1,7 @@
 """The lookup table of campaigns' owners. The truth takes from Weir which row a window saw, and holds that to the writer's times."""
 import collections
 import itertools
+import math
 from typing import TYPE_CHECKING, NamedTuple, Optional
 
 from .truth import SLOT_MS, UNKNOWN_OWNER
@@ -16,13 +17,15 @@ class Row(NamedTuple):
     owner: str
     sent: int
     acknowledged: int
+    partition: int
+    offset: int
 
 
 def read(text: str) -> dict[str, list[Row]]:
     """Each campaign's rows, oldest first."""
     rows = collections.defaultdict(list)
-    for campaign, owner, sent, acknowledged in map(str.split, text.splitlines()):
-        rows[campaign].append(Row(owner, int(sent), int(acknowledged)))
+    for campaign, owner, *numbers in map(str.split, text.splitlines()):
+        rows[campaign].append(Row(owner, *map(int, numbers)))
     return dict(rows)
 
 
@@ -42,25 +45,31 @@ def due(rows: list[Row], before: float) -> int:
     return max((i for i, row in enumerate(rows) if row.acknowledged < before), default=0)
 
 
-def outages(record: 'Record') -> list[tuple[int, int]]:
+def outages(record: 'Record') -> list[tuple[float, float]]:
     """When no node may have been copying the table."""
     nodes = [name for name, starts in record.story['starts'].items() if name.startswith('node') and starts]
     overlaps = ((max(fault['from'] for fault in faults), min(fault['to'] for fault in faults))
                 for faults in itertools.product(*([fault for fault in record.faults if node in fault['machines']] for node in nodes)))
-    return [(start - SLOT_MS, end + FIRST_COPY_MS) for start, end in overlaps if start < end]
+    return [(start - SLOT_MS, min(end + FIRST_COPY_MS, caught_up(record, end) + SLOT_MS)) for start, end in overlaps if start < end]
+
+
+def caught_up(record: 'Record', returned: int) -> float:
+    """When the first result was written that gives owners for a time after an outage."""
+    return min((shard.line.stamp for window in record.results.values() if 'owner' in window.query.by and window.start >= returned
+                for shard in window.shards if shard.rows), default=math.inf)
+
+
+def behind_gaps(record: 'Record', first: float, last: float) -> set[str]:
+    """The campaigns with a row that follows a gap in its partition, all in one outage. A gap is a row that a broker has really removed."""
+    written = [(campaign, row) for campaign, rows in record.owner_rows.items() for row in rows if first <= row.acknowledged and row.sent <= last]
+    gaps = [row for _, row in written if record.story['compacted'].get(f'{row.partition} {row.offset}', math.inf) <= last]
+    return {campaign for campaign, row in written if any(gap.partition == row.partition and gap.offset < row.offset for gap in gaps)}
 
 
 def doubted(record: 'Record') -> set[tuple[int, str]]:
-    """The windows' starts and campaigns to which Weir gave no owner, and had cause to. Their events must count as invalid.
-
-    The cause is a value that was sent before the window and overwritten, all in one outage, and a later row of the campaign in it.
-    """
-    found = set()
-    for first, last in outages(record):
-        lost = [row.sent for rows in record.owner_rows.values() for row, following in zip(rows, rows[1:])
-                if first <= row.acknowledged and following.sent <= last]
-        found |= {(start, campaign) for start in record.truth.slots for campaign, rows in record.owner_rows.items()
-                  if lost and min(lost) <= start and any(start <= row.acknowledged and row.sent <= last for row in rows)}
+    """The windows' starts and campaigns to which Weir gave no owner, and had cause to. Their events must count as invalid."""
+    found = {(start, campaign) for first, last in outages(record) for campaign in behind_gaps(record, first, last)
+             for start in record.truth.slots if first <= start <= last}
     flagged = {window.start for window in (*record.results.values(), *record.recounts.values())
                if 'owner' in window.query.by and 'invalid_input' in window.reasons}
     return {(start, campaign) for start, campaign in found - record.claimed_owners.keys() if start in flagged}
@@ -85,4 +94,12 @@ def rows_seen(record: 'Record', v: Verdicts) -> None:
         v.check(59, owners <= set(allowed), f'{label}, and not one of {allowed}')
 
 
-ALL = (rows_seen,)
+def rows_lacking(record: 'Record', v: Verdicts) -> None:
+    for window in (*record.results.values(), *record.recounts.values()):
+        head = window.heads[0]
+        if 'owner' in window.query.by and window.is_complete and window.is_exact and head['events_decoded'] == head['events']:
+            lacking = {group[0] for group in record.truth.window(window.query, 0, window.end)} - {group[0] for group in window.rows}
+            v.check(59, not lacking, f'{window.label} gives {sorted(lacking)} no owner, and no compaction explains that')
+
+
+ALL = (rows_seen, rows_lacking)

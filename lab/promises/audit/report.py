@@ -6,10 +6,11 @@ import re
 import traceback
 
 from . import judge_doubts, judge_gateway, judge_results, judge_sketches, judge_time, owners
-from .record import Record, load
+from .record import Record, Window, load
 from .verdicts import Verdicts
 
 JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_sketches.ALL, *judge_time.ALL, *judge_gateway.ALL, *owners.ALL)
+MANY_GROUPS = 40_000
 
 
 def promises():
@@ -28,7 +29,25 @@ def judge(record):
     for promise, condition in ((35, 'node_clocks'), (56, 'damaged_topics')):
         if record.story.get(condition):
             verdicts.check(promise, not wrong, f'{wrong} broke')
+    # And these that no answer is wrong or lacking under some condition.
+    wrong = [f'P{promise}' for promise in (7, 8, 9, 10, 11, 15, 16, 17, 21, 24, 38, 40, 42, 45) if verdicts.objections.get(promise)]
+    if record.story.get('loans'):
+        verdicts.check(65, not wrong, f'{wrong} broke')
+    for window in large_windows(record):
+        verdicts.check(64, not wrong and 'too_many_groups' not in window.reasons, f'{window.label} says {sorted(window.reasons)}, and {wrong} broke')
     return verdicts
+
+
+def large_windows(record: Record) -> list[Window]:
+    return [window for window in record.results.values() if len(judge_results.true_groups(record, window)) >= MANY_GROUPS]
+
+
+def overload(record: Record) -> int:
+    """The windows with three times the calm load and under half of it decoded. Fewer than four count as none."""
+    calm = record.truth.count(record.story['warm_at'] - 25_000, record.story['warm_at'] - 5000) / 4
+    count = sum(head['events'] > 3 * calm and head['events_decoded'] < head['events'] / 2
+                for window in record.results.values() if not record.faults_during(0, window.due) for head in window.heads)
+    return count * (count >= 4)
 
 
 def evidence(record):
@@ -37,12 +56,14 @@ def evidence(record):
 
     def count(test):
         return sum(any(map(test, window.heads)) for window in windows)
+    loans = story.get('loans', [])
     resumed = [e for e in record.http if e['kind'] == 'open' and e['resumes']]
     return {
         'events': story['census']['acknowledged'],
         'faults': sum(bool(fault['proof']) for fault in record.faults),
         'windows': len(windows),
         'shedding': count(lambda head: head['events_missing'] == 0 and head['events_decoded'] < head['events'] / 2),
+        'overload': overload(record),
         'sampling': sum(any(row['basis'] == 'sampled' for row in window.rows.values()) for window in windows),
         'sketched': sum(any(row['basis'] == 'sketched' for row in window.rows.values()) for window in windows),
         'skipping': count(lambda head: head['events_unopened']),
@@ -54,6 +75,14 @@ def evidence(record):
         'cut by timestamps': count(lambda head: 'cut_by' in head),
         'misplaced cuts': sum(bool(slot.before or slot.after) for slot in record.arrivals.values()),
         'times in doubt': len(story['accept']['doubts']),
+        'windows of many groups': len(large_windows(record)),
+        'events lent': sum(events for _, _, events in loans),
+        'exact windows with a loan': sum(window.is_exact and any(window.start + 1500 < at < window.end + 500 for at, _, _ in loans) for window in windows),
+        'lenders struck': sum(any(node in fault['machines'] and 0 <= fault['from'] - at < 500 for at, node, _ in loans) for fault in record.faults),
+        'exact windows beside a lost source': sum(w.query.only_light and w.is_exact and record.truth.count(*w.span, 'gone') > 0 for w in windows),
+        'recounts after a rollup': sum(w.end <= story['midnight'] and w.shards[0].line.stamp > story['rolled_at']
+                                       for w in record.recounts.values() if 'rolled_at' in story),
+        'totals from rollups': len(story.get('rolled_totals', [])),
         'rescues': int(story['rescues']),
         'recounts': len(record.recounts),
         'aborts': sum(producer['aborts'] for producer in story['producers']),

@@ -10,7 +10,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * Gives every campaign an owner in the topic "owners", and then moves a busy one every second,
  * until its standard input ends. It prints each row with the times of sending and of
- * acknowledgement. Usage: Move BOOTSTRAP SEED
+ * acknowledgement, its partition and its offset. Usage: Move BOOTSTRAP SEED
  */
 public final class Move {
   static final int CAMPAIGNS = 150;
@@ -26,8 +26,10 @@ public final class Move {
         String campaign = "c" + (row < CAMPAIGNS ? row : random.nextInt(12));
         String value = "{\"owner\":\"o" + row + "\"}";
         long sentAt = System.currentTimeMillis();
-        producer.send(new ProducerRecord<>("owners", campaign, value)).get();
-        System.out.println(campaign + " o" + row + " " + sentAt + " " + System.currentTimeMillis());
+        var saved = producer.send(new ProducerRecord<>("owners", campaign, value)).get();
+        System.out.println(
+            campaign + " o" + row + " " + sentAt + " " + System.currentTimeMillis()
+                + " " + saved.partition() + " " + saved.offset());
         input.join(row < CAMPAIGNS ? 1 : 1000);
       }
     }

@@ -9,7 +9,7 @@ import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
-import dev.weir.engine.recount.MissingSchemaCheck;
+import dev.weir.engine.bill.MissingSchemaCheck;
 import dev.weir.engine.table.PastRows;
 import dev.weir.kafka.KafkaSettings;
 import java.util.ArrayList;

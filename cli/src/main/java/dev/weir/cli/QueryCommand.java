@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -96,9 +97,7 @@ final class QueryCommand implements Callable<Integer> {
     try {
       return answer();
     } catch (KafkaException e) {
-      throw e.getCause() instanceof OutOfMemoryError
-          ? tooManyGroups()
-          : new SetupException("Cannot read the log: " + e.getMessage(), e);
+      throw new SetupException("Cannot read the log: " + e.getMessage(), e);
     } catch (OutOfMemoryError e) {
       throw tooManyGroups();
     }
@@ -125,26 +124,34 @@ final class QueryCommand implements Callable<Integer> {
         TableTrial tables = new TableTrial(kafka, job)) {
       AdHocInput input = new AdHocInput(kafka, admin, job);
       AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs);
-      AdHocInput.Located located = input.locate(query.openMs(), query.closeMs());
-      judge(query, input, located);
+      AdHocInput.Located located;
+      Optional<AdHocAnswer> found;
+      do {
+        located = input.locate(query.openMs(), query.closeMs());
+        requireStart(located);
+        found = read(kafka, input, query, located, limitMs);
+      } while (found.isEmpty());
+      explainRange(query, input, located);
       if (!tables.report().isEmpty()) {
         note("Tables that follow a topic have the rows that they have now, for all of the range.");
       }
-      AdHocAnswer answer = read(kafka, input, query, located, limitMs);
+      AdHocAnswer answer = found.get();
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
       explain(query, answer);
       return isPrinted ? 0 : 1;
     }
   }
 
-  /** Says what the range means here, and refuses one that may have lost its start. */
-  private void judge(AdHocQuery query, AdHocInput input, AdHocInput.Located located) {
+  private void requireStart(AdHocInput.Located located) {
     if (located.retainedFromMs().isPresent() && !acceptsDeletion) {
       throw new SetupException(
           ("The log may have deleted events of this range: it is known to be whole only from %s."
                   + " Give a later --from, or --retained-only to leave those out.")
               .formatted(Instant.ofEpochMilli(located.retainedFromMs().getAsLong())));
     }
+  }
+
+  private static void explainRange(AdHocQuery query, AdHocInput input, AdHocInput.Located located) {
     for (String topic : input.stampedByProducers()) {
       note(
           "Producers stamped topic "
@@ -155,7 +162,7 @@ final class QueryCommand implements Callable<Integer> {
     for (String topic : input.compacted()) {
       note("Topic " + topic + " is compacted. The answer is only of the events that it has kept.");
     }
-    if (query.closeMs() > System.currentTimeMillis()) {
+    if (query.closeMs() > located.atMs()) {
       note("The range has not closed yet. The answer is of the events that the log has now.");
     }
     if (located.isHeldBack()) {
@@ -163,8 +170,12 @@ final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  /** Only the clock ends it early. Stopping once a bound looked narrow would make it wrong. */
-  private AdHocAnswer read(
+  /**
+   * Only the clock ends it early. Stopping once a bound looked narrow would make it wrong.
+   *
+   * @return empty if it has met a producer's stamp where only brokers' were expected
+   */
+  private Optional<AdHocAnswer> read(
       KafkaSettings kafka,
       AdHocInput input,
       AdHocQuery query,
@@ -179,9 +190,13 @@ final class QueryCommand implements Callable<Integer> {
     var view = new NarrowingView(query, System.err);
     try (readers;
         view) {
+      int ofProducers = input.stampedByProducers().size();
       long drawAtMs = 0;
       while (!readers.isDone() && (readers.rounds() == 0 || uptimeMs() < limitMs)) {
         readers.step(STEP);
+        if (input.stampedByProducers().size() > ofProducers) {
+          return Optional.empty();
+        }
         long nowMs = uptimeMs();
         if (isWatched && readers.rounds() > 0 && nowMs >= drawAtMs) {
           view.draw(readers.answer());
@@ -189,7 +204,7 @@ final class QueryCommand implements Callable<Integer> {
         }
       }
     }
-    return readers.answer();
+    return Optional.of(readers.answer());
   }
 
   private static long uptimeMs() {

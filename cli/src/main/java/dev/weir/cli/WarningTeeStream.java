@@ -1,6 +1,6 @@
 package dev.weir.cli;
 
-import dev.weir.engine.NodeNote;
+import dev.weir.engine.status.NodeNote;
 import java.io.PrintStream;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;

@@ -7,7 +7,7 @@ import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -43,14 +43,14 @@ public final class BrokerStalls {
   private final ArrayDeque<Wait> past = new ArrayDeque<>();
 
   /** A broker's first write does not count, since it also connects and sets the clock. */
-  synchronized void asked(int broker, long nowMs) {
+  public synchronized void asked(int broker, long nowMs) {
     if (answeredMs.containsKey(broker)) {
       long fromMs = Math.max(answeredMs.get(broker), nowMs - MOST_UNSEEN_MS);
       waiting.putIfAbsent(broker, new Wait(fromMs, nowMs, nowMs));
     }
   }
 
-  synchronized void answered(int broker, long timeMs) {
+  public synchronized void answered(int broker, long timeMs) {
     answeredMs.put(broker, timeMs);
     Wait wait = waiting.remove(broker);
     if (wait != null && wait.until(timeMs).isStall()) {
@@ -62,7 +62,7 @@ public final class BrokerStalls {
   }
 
   /** Producers no longer wait for a broker once others lead its partitions. */
-  synchronized void onlyTheseLead(Set<Integer> leaders, long nowMs) {
+  public synchronized void onlyTheseLead(Set<Integer> leaders, long nowMs) {
     for (int broker : List.copyOf(waiting.keySet())) {
       if (!leaders.contains(broker)) {
         answered(broker, nowMs);
@@ -70,7 +70,7 @@ public final class BrokerStalls {
     }
   }
 
-  synchronized boolean anyGoesOn(long nowMs) {
+  public synchronized boolean anyGoesOn(long nowMs) {
     return current(nowMs).findAny().isPresent();
   }
 

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * What a node has found out about the input and its brokers, for its {@link NodeStatus}.
+ * What a node has found out about the input and its brokers, for its {@code NodeStatus}.
  *
  * @param doubts those that wait for an operator
  * @param slowClocks the brokers whose clocks are well behind the others'

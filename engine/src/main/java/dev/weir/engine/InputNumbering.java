@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
@@ -132,16 +133,10 @@ public final class InputNumbering implements Sources.Numbering {
     }
     if (proposing.isDone()) {
       proposing =
-          CompletableFuture.runAsync(() -> cover(partitions), InputNumbering::inOwnThread)
+          CompletableFuture.runAsync(() -> cover(partitions), new DaemonThreads("numbering"))
               .whenComplete((none, failure) -> LOG.debug("Numbered {}", partitions, failure));
     }
     return false;
-  }
-
-  private static void inOwnThread(Runnable task) {
-    Thread thread = new Thread(task, "numbering");
-    thread.setDaemon(true);
-    thread.start();
   }
 
   /** A record for the job topic that has a whole table. */

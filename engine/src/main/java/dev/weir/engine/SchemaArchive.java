@@ -9,6 +9,7 @@ import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicFollower;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
 import java.time.Duration;
 import java.util.List;
@@ -69,11 +70,15 @@ public final class SchemaArchive implements AutoCloseable {
 
   /** Only for a process that refuses to answer if it meets a schema that it cannot read. */
   public static void doNotWaitForFormerRegistries(JobHistory history) {
+    setPatience(history, RegistryPatience.OF_COMMAND);
+  }
+
+  private static void setPatience(JobHistory history, RegistryPatience withFormer) {
     Optional<String> current = history.outline(history.latest()).encoding().registry();
-    history.versions().stream()
-        .map(version -> history.outline(version).encoding().registry())
-        .filter(address -> !address.equals(current))
-        .forEach(address -> address.ifPresent(SavedSchema::giveUpIfSilent));
+    for (String address : registries(history)) {
+      boolean isCurrent = current.equals(Optional.of(address));
+      SavedSchema.setPatience(address, isCurrent ? RegistryPatience.ENDLESS : withFormer);
+    }
   }
 
   private static List<String> registries(JobHistory known) {
@@ -99,6 +104,7 @@ public final class SchemaArchive implements AutoCloseable {
     if (System.nanoTime() - checkedNs >= CHECK_EVERY.toNanos()) {
       JobHistory known = history.get();
       known.outline(known.latest()).encoding().registry().ifPresent(SavedSchema::checkAgainAt);
+      setPatience(known, RegistryPatience.OF_NODE);
       checkedNs = System.nanoTime();
     }
     registries.forEach(address -> SavedSchema.unsavedAt(address).forEach(this::save));

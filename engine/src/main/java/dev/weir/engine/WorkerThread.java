@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.ThreadProgress;
 import java.util.Collections;
 import java.util.Set;
@@ -50,8 +51,7 @@ public final class WorkerThread implements AutoCloseable {
   public WorkerThread(String name, Task task, CompletableFuture<Void> failure) {
     this.task = task;
     this.failure = failure;
-    thread = new Thread(this::run, "weir-" + name);
-    thread.setDaemon(true);
+    thread = new DaemonThreads("weir-" + name).newThread(this::run);
     thread.setUncaughtExceptionHandler((t, e) -> fail(e));
     thread.start();
   }

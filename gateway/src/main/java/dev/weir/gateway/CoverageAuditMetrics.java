@@ -4,12 +4,12 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.engine.Metric;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CoverageAudit.Score;
 import dev.weir.gateway.store.CoverageAudit.Slice;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.UnanswerableException;
-import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ final class CoverageAuditMetrics {
    */
   void followJob() {
     synchronized (wanted) {
-      int jobVersion = store.jobVersion();
+      int jobVersion = store.versions().current();
       if (boundJobVersion != jobVersion) {
         boundJobVersion = jobVersion;
         Set<Meter.Id> unwanted = new HashSet<>(wanted);
@@ -146,8 +146,8 @@ final class CoverageAuditMetrics {
     if (!store.ready()) {
       return Optional.empty();
     }
-    if (version != store.version()) {
-      version = store.version();
+    if (version != store.revision()) {
+      version = store.revision();
       audits.clear();
     }
     return audits.computeIfAbsent(scope, this::workOut);

@@ -8,9 +8,9 @@ import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.JsonRecords;
 import java.time.Duration;
 import java.util.List;
@@ -317,7 +317,7 @@ class ChangedJobTest {
     served.add(second.commit());
     try (var old = served.subscribe("job_version=1", "Last-Event-ID", id)) {
       assertThat(old.next().data().get("window_start").asLong()).isEqualTo(START + WINDOW);
-      assertThat(store.isOver(Log.PACING)).isFalse();
+      assertThat(store.versions().isOver(Log.PACING)).isFalse();
       served.add(first.commit());
       assertThat(old.next().data().get("window_start").asLong()).isEqualTo(START);
       assertThat(old.next().data().get("error").asText()).isEqualTo("job_changed");

@@ -8,7 +8,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
-import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -171,9 +171,9 @@ class ComposedResultsTest {
     Job patient = JobFile.parse(ComposedLog.FILE.replace("lateness: 20s", "lateness: 120s"));
     own.store.addJobVersion(2, patient, START + 170_000);
     own.store.addJobVersion(3, patient, START + 180_000);
-    Query query = own.store.job(3).orElseThrow().query("by_sale_time");
+    Query query = own.store.versions().job(3).orElseThrow().query("by_sale_time");
 
-    assertThat(own.store.windowsIn(query, START, START + 300_000)).isEqualTo(10);
+    assertThat(own.store.versions().windowsIn(query, START, START + 300_000)).isEqualTo(10);
   }
 
   @Test
@@ -187,8 +187,8 @@ class ComposedResultsTest {
         START + 120_000);
 
     assertThat(List.of(2, 3))
-        .map(version -> own.store.job(version).orElseThrow().queries().get(2))
-        .map(own.store::beganWithAChange)
+        .map(version -> own.store.versions().job(version).orElseThrow().queries().get(2))
+        .map(own.store.versions()::beganWithAChange)
         .as("so that a token for one shop cannot reach it through an earlier version")
         .containsExactly(false, true);
   }

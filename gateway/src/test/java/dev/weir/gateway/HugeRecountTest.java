@@ -3,7 +3,7 @@ package dev.weir.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.log.ShardResultParser;
-import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.row.ShardResult;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package dev.weir.gateway;
 
-import dev.weir.engine.NodeNote;
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.status.NodeNote;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.KafkaHealthReport;
 import java.util.List;

@@ -6,7 +6,7 @@ import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.log.ShardResultParser;
-import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
 import java.util.List;

@@ -4,10 +4,10 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.log.ShardResultParser;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
@@ -37,6 +37,7 @@ public final class Log {
 
   private Job job = JOB;
   private int jobVersion = 1;
+  private DiskCache disk = DiskCache.NONE;
   private final long firstMs;
   private final long[] nextOffsets;
 
@@ -55,6 +56,11 @@ public final class Log {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** For the results that are committed from now. */
+  public void keepRowsIn(DiskCache cache) {
+    disk = cache;
   }
 
   /** A store that has read this log from its start. */
@@ -223,8 +229,7 @@ public final class Log {
     }
 
     private ShardResult commit(ResultTopic topic, long delayMs) {
-      ShardResultParser parser =
-          new ShardResultParser(ofJob, ofVersion, topic, shard, DiskCache.NONE);
+      ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, topic, shard, disk);
       try {
         for (byte[] json : records()) {
           parser.read(json, 0, json.length, nextOffsets[shard]++);

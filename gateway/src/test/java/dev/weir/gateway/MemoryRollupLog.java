@@ -19,10 +19,18 @@ public final class MemoryRollupLog implements RollupLog {
   private final Map<SavedPart, byte[]> parts = new HashMap<>();
   private final List<byte[]> index = new ArrayList<>();
   private long nextOffset = 1;
+  private long bytesRead;
 
   @Override
   public synchronized void read(List<SavedPart> wanted, BiConsumer<SavedPart, byte[]> found) {
-    wanted.stream().filter(parts::containsKey).forEach(part -> found.accept(part, parts.get(part)));
+    for (SavedPart part : wanted.stream().filter(parts::containsKey).toList()) {
+      bytesRead += parts.get(part).length;
+      found.accept(part, parts.get(part));
+    }
+  }
+
+  public synchronized long bytesRead() {
+    return bytesRead;
   }
 
   @Override

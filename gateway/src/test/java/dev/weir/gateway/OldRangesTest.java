@@ -7,9 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
-import dev.weir.gateway.store.ResultLocation;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ShardResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

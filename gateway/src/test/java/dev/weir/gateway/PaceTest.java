@@ -134,7 +134,8 @@ class PaceTest {
         saved.sums().stream()
             .flatMap(
                 sums ->
-                    ShardQuarterHourSums.parse(sums.toBytes(), store::rulesOfSaved, PageSpace.HEAP)
+                    ShardQuarterHourSums.parse(
+                        sums.toBytes(), store.versions()::rulesOfSaved, PageSpace.HEAP)
                         .stream())
             .toList();
     store.clear();

@@ -6,9 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.engine.compose.RandomlyChangedJob;
 import dev.weir.engine.compose.RandomlyChangedJob.Published;
 import dev.weir.gateway.log.ShardResultParser;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.ShardResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +64,7 @@ class RandomChangesTotalsTest {
     store.loaded(ResultsCursor.start(1), 0);
     job.queries
         .tailMap(first.getKey(), false)
-        .forEach((ms, query) -> store.addJobVersion(store.jobVersions() + 1, query.job(), ms));
+        .forEach((ms, query) -> store.addJobVersion(store.versions().count() + 1, query.job(), ms));
     return store;
   }
 

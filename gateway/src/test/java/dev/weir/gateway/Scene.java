@@ -6,10 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.engine.InputFindings;
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseReport.Commit;
 import dev.weir.engine.WindowCloseReport.Read;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.gateway.health.KafkaHealthReport;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.weir.engine.NodeNote;
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.status.NodeNote;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.kafka.JsonRecords;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.row.ShardResult;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;

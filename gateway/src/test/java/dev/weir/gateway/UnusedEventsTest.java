@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.merge.SubsetCounts;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ShardResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

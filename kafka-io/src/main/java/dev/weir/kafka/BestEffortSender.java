@@ -32,11 +32,7 @@ public final class BestEffortSender {
             IDLE_S,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MOST_WAITING),
-            work -> {
-              Thread made = new Thread(work, threadName);
-              made.setDaemon(true);
-              return made;
-            },
+            new DaemonThreads(threadName),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 

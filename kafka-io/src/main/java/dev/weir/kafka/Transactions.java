@@ -58,7 +58,7 @@ public final class Transactions {
       return;
     }
     CompletableFuture<Void> done =
-        CompletableFuture.runAsync(() -> commit(producer), Transactions::inNewThread);
+        CompletableFuture.runAsync(() -> commit(producer), new DaemonThreads("weir-commit"));
     try {
       KafkaFutures.await(done.orTimeout(deadlineMs - nowMs, TimeUnit.MILLISECONDS));
     } catch (KafkaException e) {
@@ -68,12 +68,6 @@ public final class Transactions {
 
   private static TimeoutException tooLate() {
     return new TimeoutException("The commit was not confirmed by the result's deadline");
-  }
-
-  private static void inNewThread(Runnable commit) {
-    Thread thread = new Thread(commit, "weir-commit");
-    thread.setDaemon(true);
-    thread.start();
   }
 
   /** The client gives up on an unanswered request only by closing its connection. */

@@ -109,7 +109,16 @@ class ArchitectureTest {
 
   @Test
   void oneClassFetchesBatchesOfTheJobsOwnTopics() {
-    assertThat(productClassesThatUse(".*Fetcher\\.ofOwnTopic\\(.*")).containsExactly("TopicTailer");
+    assertThat(productClassesThatUse(".*Fetcher\\.ofOwnTopic\\(.*"))
+        .containsExactly("BatchFollower");
+  }
+
+  /** The others are how the logic in core, which the simulator also runs, reaches the input. */
+  @Test
+  void oneClassMovesThroughRawBatches() {
+    assertThat(productClassesThatUse(".*\\.Fetcher\\.fetch\\(.*"))
+        .filteredOn(name -> !name.equals("Fetcher"))
+        .containsExactlyInAnyOrder("BatchReader", "KafkaInputLog", "ArrivalConnection");
   }
 
   private static Stream<String> productClassesThatUse(String member) {

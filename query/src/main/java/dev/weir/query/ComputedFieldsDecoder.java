@@ -30,16 +30,18 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   private final BadFields bad;
   private final List<Field> fields;
   private final int first;
-  private final int[] inputs;
   private final int[] keyFields;
   private final Event fromKey;
   private KafkaRecord record;
   private long paneMs = Long.MIN_VALUE;
+  private long events;
 
   // By field.
   private final FieldComputation[] computations;
   private final FieldFormula[] formulas;
+  private final int[][] inputs;
   private final Object[] values;
+  private final long[] eventOfValue;
   private final String[] failures;
   private final TextBuffer[] texts;
 
@@ -60,15 +62,13 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
             .map(how -> how == null ? null : how.formula())
             .toArray(FieldFormula[]::new);
     inputs =
-        Arrays.stream(computations, first, computations.length)
-            .flatMap(computation -> computation.formula().inputs().stream())
-            .mapToInt(Integer::intValue)
-            .filter(field -> field < first)
-            .distinct()
-            .toArray();
+        Arrays.stream(formulas)
+            .map(how -> how == null ? null : how.inputs().stream().mapToInt(i -> i).toArray())
+            .toArray(int[][]::new);
     keyFields = job.keyFields().stream().mapToInt(Integer::intValue).toArray();
     fromKey = new Event(fields.size());
     values = new Object[fields.size()];
+    eventOfValue = new long[fields.size()];
     failures = new String[fields.size()];
     texts = fields.stream().map(field -> new TextBuffer()).toArray(TextBuffer[]::new);
   }
@@ -140,19 +140,37 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
   /** Gives the first reason, which is that of the members if they have one. */
   private String computeAll(String ofMembers, Event into) {
-    for (int field : inputs) {
-      values[field] = into.isNumber(field) ? (Object) into.number(field) : into.text(field);
-    }
+    events++;
+    boolean hasFailure = false;
     for (int field = first; field < values.length; field++) {
       if (ofMembers != null && hasBadInput(field, into)) {
         values[field] = fields.get(field).standIn();
         failures[field] = null;
         bad.mark(field, into);
+        store(field, into);
+      } else if (formulas[field].evaluateInPlace(into, field)) {
+        failures[field] = null;
       } else {
+        loadInputs(field, into);
         failures[field] = compute(field);
+        hasFailure |= failures[field] != null;
+        store(field, into);
       }
-      store(field, into);
     }
+    return hasFailure ? markFailures(ofMembers, into) : ofMembers;
+  }
+
+  /** A value becomes an object only when a formula needs it as one, and only once. */
+  private void loadInputs(int field, Event from) {
+    for (int input : inputs[field]) {
+      if (eventOfValue[input] != events) {
+        eventOfValue[input] = events;
+        values[input] = from.isNumber(input) ? (Object) from.number(input) : from.text(input);
+      }
+    }
+  }
+
+  private String markFailures(String ofMembers, Event into) {
     String problem = ofMembers;
     for (int field = first; field < values.length; field++) {
       if (failures[field] != null && bad.isRead(field) && isNeeded(field, into)) {
@@ -205,6 +223,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   }
 
   private void store(int field, Event into) {
+    eventOfValue[field] = events;
     if (values[field] instanceof String text) {
       byte[] bytes = text.getBytes(UTF_8);
       byte[] padded = texts[field].withRoomFor(bytes.length);

@@ -31,7 +31,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Turns the text of a job file into a {@link Job}. The format is in {@code docs/job-file.md}. */
+/**
+ * Turns the text of a job file into a {@link Job}. The format is in {@code
+ * docs/reference/job-file.md}.
+ */
 public final class JobFile {
 
   /** Kafka's rule for topics, with room left for the suffixes of Weir's own. */

@@ -62,7 +62,7 @@ record JobFileYamlNode(String path, String name, JsonNode node) {
   /** The members of a mapping, in order; at least one. */
   List<JobFileYamlNode> entries() {
     if (!node.isObject() || node.isEmpty()) {
-      throw wrong("expected lines of the form `name: value`. See docs/job-file.md.");
+      throw wrong("expected lines of the form `name: value`. See docs/reference/job-file.md.");
     }
     return node.propertyStream().map(member -> child(member.getKey())).toList();
   }

@@ -94,7 +94,7 @@ public final class JobDraft {
                     .ifPresent(field -> fields.put(member, field.named(nameFor(member)))));
     if (fields.isEmpty()) {
       throw new SetupException(
-          "No member of the events in %s is text, a number or a boolean throughout. See docs/job-file.md."
+          "No member of the events in %s is text, a number or a boolean throughout. See docs/reference/job-file.md."
               .formatted(topic));
     }
     Optional<MemberProfile> group = group();
@@ -102,7 +102,8 @@ public final class JobDraft {
     List<MemberProfile> used = Stream.concat(group.stream(), sums.stream()).toList();
 
     List<String> lines = new ArrayList<>();
-    lines.add("# Drafted from the last %d events. See docs/job-file.md.".formatted(events));
+    lines.add(
+        "# Drafted from the last %d events. See docs/reference/job-file.md.".formatted(events));
     if (objects < events) {
       lines.add("# %d were ill-formed, and would be invalid.".formatted(events - objects));
     }

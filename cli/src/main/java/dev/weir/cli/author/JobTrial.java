@@ -13,6 +13,7 @@ import dev.weir.core.job.SourceJobs;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.Validity;
 import dev.weir.query.Decoders;
+import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedRowProbe;
@@ -67,7 +68,9 @@ public final class JobTrial {
     ofOwnFields =
         job.sources().areSeveral() ? new JobTrial(SourceJobs.of(job, source), sample) : this;
     fields = job.fields().stream().map(FieldTrial::new).toList();
-    job.encoding().registry().ifPresent(SavedSchema::giveUpIfSilent);
+    job.encoding()
+        .registry()
+        .ifPresent(address -> SavedSchema.setPatience(address, RegistryPatience.OF_COMMAND));
     Query ofAll = reading(IntStream.range(0, job.members().size()).boxed().toList());
     Decoder decoder = decoderFor(Stream.concat(job.queries().stream(), Stream.of(ofAll)).toList());
     sample.entries().forEach(entry -> add(entry, decoder));

@@ -11,17 +11,17 @@ import dev.weir.core.job.Sources;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.recount.BillEdges;
+import dev.weir.engine.bill.BillEdges;
 import dev.weir.gateway.log.OldData;
 import dev.weir.gateway.log.RangeLoader;
+import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.ExactSums.Stretch;
-import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.StoreRoom;
-import dev.weir.gateway.store.UnanswerableException;
-import dev.weir.gateway.store.UnusedEvents;
 import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.totals.UnusedEvents;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.Decoders;
 import java.io.PrintStream;
@@ -69,7 +69,7 @@ public record BillFromResults(
     long heapBytes = HeapShare.GATEWAY_HISTORY.of(Runtime.getRuntime().maxMemory());
     DiskCache disk = DiskCache.in(Path.of(System.getProperty("java.io.tmpdir")));
     ResultStore store = ResultStore.of(history, new StoreRoom(heapBytes, disk));
-    Query query = store.publisherOf(sums.name(), bill.range().toMs() - 1).orElse(null);
+    Query query = store.versions().publisherOf(sums.name(), bill.range().toMs() - 1).orElse(null);
     if (query == null) {
       return Optional.empty();
     }
@@ -109,7 +109,7 @@ public record BillFromResults(
       // No result has counted the late events that came after the newest one had closed.
       long endMs = exact.publishedToMs();
       var closed = new Stretch(bill.range().fromMs(), Math.min(bill.range().toMs(), endMs));
-      long closedMs = endMs + store.scheduleAt(query, endMs - 1).latenessMs();
+      long closedMs = endMs + store.versions().scheduleAt(query, endMs - 1).latenessMs();
       composed.countLateSince(kafka, closed, closedMs, stored);
     }
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));

@@ -11,7 +11,7 @@ import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowArithmetic;
-import dev.weir.engine.NodeStatus;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.io.IOException;

@@ -84,7 +84,7 @@ public final class FlatRowExporter implements AutoCloseable {
                 "request.timeout.ms",
                 10_000));
     this.group = consumer.groupMetadata();
-    reader = new TopicReader(kafka, consumer, Duration.ofMinutes(1));
+    reader = TopicReader.lasting(kafka, consumer);
     rereader = new TopicReader(kafka);
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.engine.InputFindings;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.NodeStatus;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.kafka.JsonRecords;
 import java.util.ArrayList;
 import java.util.List;

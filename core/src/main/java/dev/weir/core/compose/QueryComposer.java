@@ -143,11 +143,6 @@ final class QueryComposer {
     return history.firstPaneMs(windows.endAfter(startedMs));
   }
 
-  /** When the first window that it publishes closes. */
-  long firstCloseMs() {
-    return composition.closeMs(windows.endAfter(startedMs));
-  }
-
   /** The start of the first pane that any window which closes after a time draws on. */
   long firstPaneClosingAfter(long timeMs) {
     return history.firstPaneMs(windows.endAfter(timeMs - composition.closeMs(0)));

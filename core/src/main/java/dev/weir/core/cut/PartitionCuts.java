@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * the thread that adds cuts writes to, and only beyond what earlier versions can see.
  */
 public final class PartitionCuts {
-  static final PartitionCuts NONE = new PartitionCuts(new Entry[0], 0, null);
+  static final PartitionCuts NONE = new PartitionCuts(new Entry[0], 0, null, Long.MAX_VALUE);
 
   /**
    * The offset at every boundary later than the previous entry's, up to and including {@code
@@ -48,23 +48,28 @@ public final class PartitionCuts {
   private final int earlierCount;
   private final Entry last;
 
-  private PartitionCuts(Entry[] earlier, int earlierCount, Entry last) {
+  /** When the first entry was made, or {@link Long#MAX_VALUE} if that is not known. */
+  private final long begunMs;
+
+  private PartitionCuts(Entry[] earlier, int earlierCount, Entry last, long begunMs) {
     this.earlier = earlier;
     this.earlierCount = earlierCount;
     this.last = last;
+    this.begunMs = begunMs;
   }
 
   /** Returns these cuts with one more, unless that boundary has been cut already. */
   PartitionCuts plus(WindowBoundaryCut cut, WindowBoundaryCut.End end, boolean mayLackEvents) {
     if (isEmpty()) {
-      return startingWith(
+      Entry first =
           new Entry(
               cut.boundaryMs(),
               end.offset(),
               end.leaderEpoch(),
               cut.byTimestamps(),
               false,
-              end.doubt()));
+              end.doubt());
+      return new PartitionCuts(new Entry[0], 0, first, cut.takenAtMs());
     } else if (cut.boundaryMs() <= last.untilMs()) {
       return this;
     }
@@ -90,11 +95,11 @@ public final class PartitionCuts {
             && (!cut.byTimestamps() || end.leaderEpoch() == last.leaderEpoch());
     Entry extended =
         new Entry(cut.boundaryMs(), offset, last.leaderEpoch(), cut.byTimestamps(), false, doubt);
-    return isSame ? new PartitionCuts(earlier, earlierCount, extended) : followedBy(next);
+    return isSame ? new PartitionCuts(earlier, earlierCount, extended, begunMs) : followedBy(next);
   }
 
   static PartitionCuts startingWith(Entry first) {
-    return new PartitionCuts(new Entry[0], 0, first);
+    return new PartitionCuts(new Entry[0], 0, first, Long.MAX_VALUE);
   }
 
   private PartitionCuts followedBy(Entry next) {
@@ -106,7 +111,7 @@ public final class PartitionCuts {
       room = Arrays.copyOf(Arrays.copyOf(earlier, earlierCount), 2 * earlierCount + 1);
     }
     room[earlierCount] = last;
-    return new PartitionCuts(room, earlierCount + 1, next);
+    return new PartitionCuts(room, earlierCount + 1, next, begunMs);
   }
 
   /** Returns these cuts without their oldest quarter if there are more than {@code entries}. */
@@ -117,7 +122,11 @@ public final class PartitionCuts {
   private PartitionCuts range(int from, int to) {
     return from == to
         ? NONE
-        : new PartitionCuts(Arrays.copyOfRange(earlier, from, to - 1), to - 1 - from, get(to - 1));
+        : new PartitionCuts(
+            Arrays.copyOfRange(earlier, from, to - 1),
+            to - 1 - from,
+            get(to - 1),
+            from == 0 ? begunMs : Long.MAX_VALUE);
   }
 
   public boolean isEmpty() {
@@ -168,7 +177,8 @@ public final class PartitionCuts {
   /**
    * Whether a boundary was cut by timestamps, with no loss and no change of leader since the log's
    * end was last read at one. All that readers had seen was then still there when it was cut. If no
-   * end was ever read, these may be cuts that replace lost ones, which readers had gone by.
+   * end was ever read, the first cut stands in for one, but only for boundaries that were still to
+   * come. Cuts of earlier ones may replace lost ones, which readers had gone by.
    */
   boolean wasMissedWithoutLoss(long boundaryMs) {
     if (offsetAt(boundaryMs).isEmpty() || wasReadAt(boundaryMs)) {
@@ -177,7 +187,9 @@ public final class PartitionCuts {
     int index = firstWhere(entry -> entry.untilMs() >= boundaryMs);
     int epoch = get(index).leaderEpoch();
     for (int i = index; get(i).byTimestamps(); i--) {
-      if (i == 0 || get(i).followsLoss() || get(i - 1).leaderEpoch() != epoch) {
+      if (i == 0) {
+        return epoch >= 0 && index > 0 && boundaryMs > begunMs;
+      } else if (get(i).followsLoss() || get(i - 1).leaderEpoch() != epoch) {
         return false;
       }
     }

@@ -43,6 +43,11 @@ public final class BlockVarianceEstimator {
       return skipped * skipped / weightedOdds;
     }
 
+    /** As {@link BlockVarianceEstimator#exposure}, if it is the sum of a series. */
+    public double exposure() {
+      return Math.max(LEAST_EXPOSURE, 1 / StrictMath.log1p(1 / (weightedOdds / skipped)));
+    }
+
     public Block plus(Block other) {
       return new Block(skipped + other.skipped, weightedOdds + other.weightedOdds);
     }
@@ -109,7 +114,7 @@ public final class BlockVarianceEstimator {
     Block all = inOrder.stream().reduce(Block::plus).orElseThrow();
     skipped = all.skipped();
     meanOdds = all.weightedOdds() / skipped;
-    exposure = Math.max(LEAST_EXPOSURE, 1 / StrictMath.log1p(1 / meanOdds));
+    exposure = all.exposure();
     odds = inOrder.stream().mapToDouble(b -> b.weightedOdds() / b.skipped()).toArray();
     perOdds = Arrays.stream(odds).map(a -> 1 / a).toArray();
     replicateOf = Arrays.stream(hashes).mapToInt(Replicates::placeOf).toArray();

@@ -18,7 +18,7 @@ import dev.weir.core.wire.WireWriter;
  * is that part which keeps the bound honest when the sample looks perfectly regular.
  *
  * <p>It knows only of the offsets that were read. A {@link SkippedSumEstimate} stands in for the
- * rest. {@code docs/bounds.md} has the formulas.
+ * rest. {@code docs/internals/estimators.md} has the formulas.
  */
 public final class RatioEstimator {
 

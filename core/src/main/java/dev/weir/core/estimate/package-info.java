@@ -12,7 +12,6 @@
  *       dev.weir.core.estimate.LargeEventRateEstimator}.
  * </ul>
  *
- * <p>{@code docs/bounds.md} has the formulas, and {@code docs/glossary.md} the terms and the
- * sources.
+ * <p>{@code docs/internals/estimators.md} has the formulas and their sources.
  */
 package dev.weir.core.estimate;

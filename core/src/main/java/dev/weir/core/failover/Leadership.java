@@ -35,6 +35,11 @@ public final class Leadership {
 
     void committed();
 
+    /** Whether its writes are mostly its own work, and so say nothing of the log's speed. */
+    default boolean hasLongWrites() {
+      return false;
+    }
+
     /** It is about to give up the lead, and with it any request that it has made. */
     default void resigns(ReplicaState from) {}
   }
@@ -48,6 +53,13 @@ public final class Leadership {
   private long claimBeganMs;
   private long claimTookMs;
   private long writeBeganMs;
+  private long lastWriteTookMs;
+
+  /** The shorter of two results' writes, since one that was held up says little of the next. */
+  private long usualWriteMs;
+
+  private long commitBeganMs;
+  private long commitTookMs = DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS;
 
   /**
    * The earliest time at which the last commit that it considered could have become visible. It is
@@ -122,6 +134,24 @@ public final class Leadership {
     return Math.max(log.nowMs(), commitNoEarlierThanMs);
   }
 
+  /**
+   * The same before it is written, so that a long result that cannot be on time is written once.
+   */
+  public long expectedCommitMs() {
+    long aheadMs = replica.hasLongWrites() ? usualWriteMs + commitAllowanceMs(usualWriteMs) : 0;
+    return Math.max(log.nowMs() + aheadMs, commitNoEarlierThanMs);
+  }
+
+  /**
+   * A commit becomes visible after two replicated writes in a row, so it takes about as long as a
+   * short write did.
+   */
+  private long commitAllowanceMs(long writingMs) {
+    return Math.min(
+        DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS,
+        replica.hasLongWrites() ? Math.min(writingMs, 2 * commitTookMs) : writingMs);
+  }
+
   /** Makes a request that writes a result, and replies with the log's stamp on it. */
   public void write(Supplier<Reply> request) {
     writeBeganMs = log.nowMs();
@@ -140,9 +170,9 @@ public final class Leadership {
    */
   private void commitOrAbort(long stampMs) {
     long writingMs = writingMs();
-    // A commit becomes visible after two replicated writes in a row, so it takes about as long as
-    // writing did.
-    long showsMs = log.nowMs() + Math.min(DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS, writingMs);
+    usualWriteMs = Math.max(0, Math.min(usualWriteMs, writingMs));
+    commitBeganMs = log.nowMs();
+    long showsMs = commitBeganMs + commitAllowanceMs(writingMs);
     // After a machine is suspended its clock is behind until it is next set, so the log's stamp is
     // taken into account too.
     commitNoEarlierThanMs = Math.max(commitNoEarlierThanMs, Math.max(showsMs, stampMs));
@@ -157,6 +187,10 @@ public final class Leadership {
 
   private void committed() {
     commitNoEarlierThanMs = 0;
+    long wroteMs = Math.max(0, commitBeganMs - writeBeganMs);
+    usualWriteMs = Math.min(wroteMs, lastWriteTookMs);
+    lastWriteTookMs = wroteMs;
+    commitTookMs = Math.max(0, log.nowMs() - commitBeganMs);
     replica.committed();
     become(LEADER);
     log.confirm();

@@ -42,15 +42,6 @@ public final class MergerReplica {
 
   private static final long LEDGER_TIMEOUT_MS = 5000;
 
-  /**
-   * If writing a result takes this long, Kafka probably delayed the readers too, so their missing
-   * partials may still arrive.
-   */
-  private static final long HELD_UP_MS = 1500;
-
-  /** A transaction that fails after this long may have been too large for the link or the quota. */
-  private static final long SLOW_FAILURE_MS = 2500;
-
   private static final long WATCH_MS = 20;
   private static final long IDLE_MS = 500;
 
@@ -86,11 +77,11 @@ public final class MergerReplica {
     /** The ledger shows that a commit took effect, although its request failed. */
     default void publishedAfterAll(Result result, MergeDecision decision) {}
 
+    /** It begins to leave partials out, as {@link MergerOverload} says. */
+    default void overloaded() {}
+
     void corruptPartial(long offset);
   }
-
-  private record Transaction(
-      Merger.Draft draft, MergeDecision decision, PublicationLedger ledger) {}
 
   private final Setup setup;
   private final DeadlineSchedule schedule;
@@ -100,28 +91,24 @@ public final class MergerReplica {
   private final FailureDetector detector;
   private final Leadership leadership;
   private final LeaderShare share;
+  private final MergerOverload overload;
   private final ShardLog.Listener records = new Records();
 
   private volatile List<String> replicas;
   private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile boolean rivalStaysAlert;
+  private volatile boolean hasLongWindows;
   private volatile double rowsKeptShare = 1;
   private volatile Map<Long, Map<Integer, LeaderWindowOffsets>> edgesToRelay = Map.of();
 
   private PublicationLedger ledgerAtStart;
   private Merger merger;
+  private ResultPublisher publisher;
   private FencedLog.Reply ledgerEnd;
   private long ledgerTimeoutAtMs = Long.MAX_VALUE;
-  private Transaction transaction;
-
-  /** One whose commit failed, until the next claim in the ledger has settled its outcome. */
-  private Transaction unconfirmed;
-
   private String claimant = "";
   private long ownClaimOffset = -1;
   private long steppedMs;
-  private long abortedWindowMs;
-  private Optional<Long> rewrite = Optional.empty();
 
   /** The replicas are the names of the nodes that now merge this shard, the senior first. */
   public MergerReplica(Setup setup, List<String> replicas, ShardLog log, Observer observer) {
@@ -134,6 +121,7 @@ public final class MergerReplica {
     detector = new FailureDetector(setup.node());
     leadership = new Leadership(log, new Turns(), setup.seed());
     share = new LeaderShare(setup.node(), setup.settings().shard(), schedule);
+    overload = new MergerOverload(schedule.windowLengthMs());
     ledgerAtStart = PublicationLedger.startingAt(setup.firstWindowMs());
   }
 
@@ -176,6 +164,7 @@ public final class MergerReplica {
     if (end.isPresent() && hasReadLedgerTo(end.getAsLong())) {
       log.followPartials(ledgerAtStart.resumeOffset());
       merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
+      publisher = new ResultPublisher(merger, leadership, log, observer);
       merger.spillsTo(log.spool());
       merger.windowsAreByArrivalIn(log::isByArrival);
       owedSinceMs = merger.owedSinceMs();
@@ -202,6 +191,9 @@ public final class MergerReplica {
     long nowMs = log.nowMs();
     if (nowMs - steppedMs > STALL_MS || log.reconnectedMs() > steppedMs) {
       merger.wasInterrupted(nowMs);
+    }
+    if (log.reconnectedMs() > steppedMs) {
+      overload.wasCutOff();
     }
     steppedMs = nowMs;
     leadership.advance();
@@ -234,17 +226,17 @@ public final class MergerReplica {
     merger.sourcesHave(log.inputGaps());
     merger.inputHas(partitions.getAsInt());
     // In this order, since the answer that ends a check may tell of a transaction.
-    merger.transactionsAreCheckedTo(log.transactionsCheckedToMs());
+    if (!publisher.keepsDraft()) {
+      merger.transactionsAreCheckedTo(log.transactionsCheckedToMs());
+    }
     if (log.inputHasTransactions()) {
       merger.inputHasTransactions();
     }
     merger.rewind(nowMs).ifPresent(log::followPartials);
-    askForEdges(nowMs);
-    Optional<Long> due =
-        rewrite
-            .filter(w -> !merger.ledger().has(w))
-            .or(() -> merger.due(nowMs, detector.readToMs()));
-    rewrite = Optional.empty();
+    if (!publisher.keepsDraft()) {
+      askForEdges(nowMs);
+    }
+    Optional<Long> due = publisher.takeRewrite().or(() -> merger.due(nowMs, detector.readToMs()));
     log.holdPartials(due.isPresent() && merger.isFull());
     long nextMs = due.orElse(merger.ledger().settledBeforeMs());
     boolean knowsNeighbours = merger.meetNeighbours(nextMs, nowMs, log::decidedAt);
@@ -259,16 +251,10 @@ public final class MergerReplica {
     if (state() != LEADER) {
       standBy(due.get(), mayClaim, nowMs);
     } else if (merger.hasLongWindows()) {
-      log.inTurn(() -> publish(due.get()));
+      log.inTurn(() -> publisher.publish(due.get()));
     } else {
-      publish(due.get());
+      publisher.publish(due.get());
     }
-  }
-
-  private void publish(long windowMs) {
-    Merger.Draft draft = merger.draft(windowMs);
-    render(draft);
-    write(draft);
   }
 
   /**
@@ -277,7 +263,7 @@ public final class MergerReplica {
    */
   private void standBy(long windowMs, boolean mayClaim, long nowMs) {
     if (!merger.hasLongWindows()) {
-      render(merger.draft(windowMs));
+      publisher.render(merger.draft(windowMs));
     }
     if (mayClaim && merger.standbyShouldPublish(windowMs, nowMs)) {
       claim();
@@ -311,13 +297,24 @@ public final class MergerReplica {
       return;
     }
     long untilEndMs = schedule.endMs(openWindowMs) - nowMs;
-    if (untilEndMs > Math.min(ALERT_MS, schedule.windowLengthMs() / 2)) {
-      merger.rehearsal(openWindowMs).ifPresent(this::render);
-    }
+    rehearse(openWindowMs, untilEndMs);
     if (nowMs < alertSinceMs(nowMs) && untilEndMs > IDLE_MS + ALERT_MS) {
       log.letGather(IDLE_MS);
     }
     log.poll(Math.min(IDLE_MS, untilEndMs), records);
+  }
+
+  /** That of a long window takes a while, so it begins only while the close is far off. */
+  private void rehearse(long windowMs, long untilEndMs) {
+    if (!merger.hasLongWindows()) {
+      if (untilEndMs > Math.min(ALERT_MS, schedule.windowLengthMs() / 2)) {
+        merger.rehearsal(windowMs).ifPresent(publisher::render);
+      }
+    } else if (untilEndMs > schedule.windowLengthMs() / 4) {
+      merger
+          .rehearsal(windowMs)
+          .ifPresent(draft -> log.rehearse(draft.result(), publisher.decide(draft)));
+    }
   }
 
   /**
@@ -357,38 +354,43 @@ public final class MergerReplica {
     leadership.claim(() -> log.claim(setup.node()));
   }
 
-  private void render(Merger.Draft draft) {
-    log.render(draft.result(), decide(draft));
-  }
-
-  private MergeDecision decide(Merger.Draft draft) {
-    return merger.decide(draft, leadership.commitMs());
-  }
-
-  private void write(Merger.Draft draft) {
-    MergeDecision decision = decide(draft);
-    log.render(draft.result(), decision);
-    PublicationLedger ledger = merger.ledgerWith(draft.result().windowMs());
-    transaction = new Transaction(draft, decision, ledger);
-    leadership.write(() -> log.write(draft.result(), decision, ledger));
-  }
-
   /** Whether the current result was aborted only so that it can be written again, marked late. */
   public boolean isMarkingLate() {
-    return state() == ABORTING && rewrite.isPresent();
+    return state() == ABORTING && publisher.hasRewrite();
   }
 
   private void settle(PublicationLedger ledger) {
     merger.settle(ledger, log.nowMs());
+    boolean mayLeaveOut = merger.hasLongWindows() && !setup.settings().waitsForAll();
+    boolean wasOverloaded = overload.isOverloaded();
+    overload.published(mayLeaveOut ? lagMs() : 0);
+    if (overload.isOverloaded() && !wasOverloaded) {
+      observer.overloaded();
+    }
+    hasLongWindows = merger.hasLongWindows();
     rowsKeptShare = merger.rowsKeptShare();
     owedSinceMs = merger.owedSinceMs();
     leadership.resultPublished();
     detector.ledgerMoved();
   }
 
+  /** How long ago the partials that it is reading were saved. */
+  private long lagMs() {
+    return log.nowMs() - detector.readToMs();
+  }
+
   /** Tells it which nodes now merge this shard, the senior first. */
   public void replicasAre(List<String> nodes) {
     replicas = nodes;
+  }
+
+  /** Whether it has yet to publish a long window that could still be on time. */
+  public boolean isInLongClose(long nowMs) {
+    long longestMs = Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2);
+    return hasLongWindows
+        && state().leads()
+        && owedSinceMs <= nowMs
+        && nowMs - schedule.windowOf(nowMs) < longestMs;
   }
 
   public ReplicaState state() {
@@ -419,7 +421,7 @@ public final class MergerReplica {
     @Override
     public void changed(ReplicaState from, ReplicaState to) {
       if (to == LEADER || !to.leads()) {
-        transaction = null;
+        publisher.forgetTransaction();
       }
       observer.changed(from, to);
       // After a claim too, or nodes might never hear which window to read again, or that the
@@ -434,11 +436,7 @@ public final class MergerReplica {
 
     @Override
     public void resigns(ReplicaState from) {
-      if (transaction != null && leadership.writingMs() > SLOW_FAILURE_MS) {
-        merger.couldNotWrite(transaction.draft());
-      }
-      unconfirmed = from == COMMITTING ? transaction : unconfirmed;
-      rewrite = Optional.empty();
+      publisher.resigns(from);
       ledgerTimeoutAtMs = Long.MAX_VALUE;
     }
 
@@ -450,25 +448,17 @@ public final class MergerReplica {
 
     @Override
     public boolean mayCommit(long writingMs) {
-      Merger.Draft draft = transaction.draft();
-      long windowMs = draft.result().windowMs();
-      // It aborts to wait for missing input only once for each window, since writing may always be
-      // this slow.
-      boolean awaitsInput =
-          !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
-      if (!awaitsInput && decide(draft).equals(transaction.decision())) {
-        return true;
-      }
-      abortedWindowMs = windowMs;
-      // Otherwise only a late mark has changed, which is no reason to start waiting for input.
-      rewrite = Optional.of(windowMs).filter(w -> !awaitsInput);
-      return false;
+      return publisher.mayCommit(writingMs);
+    }
+
+    @Override
+    public boolean hasLongWrites() {
+      return merger.hasLongWindows();
     }
 
     @Override
     public void committed() {
-      observer.published(transaction.draft().result(), transaction.decision());
-      settle(transaction.ledger());
+      settle(publisher.committed());
     }
   }
 
@@ -476,7 +466,9 @@ public final class MergerReplica {
     @Override
     public void claimed(String node, long offset) {
       claimant = node;
-      unconfirmed = null;
+      if (publisher != null) {
+        publisher.sawClaim();
+      }
       detector.ledgerMoved();
       if (offset > ownClaimOffset && !node.equals(setup.node())) {
         leadership.rivalClaimed();
@@ -489,10 +481,7 @@ public final class MergerReplica {
         ledgerAtStart = ledger;
       } else if (ledger.windowsMs() > merger.ledger().windowsMs()) {
         // A ledger with no more windows than it already knows of is one that it wrote itself.
-        if (unconfirmed != null && ledger.has(unconfirmed.decision().windowMs())) {
-          observer.publishedAfterAll(unconfirmed.draft().result(), unconfirmed.decision());
-          unconfirmed = null;
-        }
+        publisher.sawLedger(ledger);
         settle(ledger);
       }
     }
@@ -516,10 +505,13 @@ public final class MergerReplica {
 
     @Override
     public void partial(Optional<Partial> partial, long offset) {
-      if (partial.isPresent()) {
-        unlessUnreadable(() -> merger.accept(partial.get(), offset, log.nowMs()));
-      } else {
+      if (partial.isEmpty()) {
         observer.corruptPartial(offset);
+      } else if (!partial.get().reportsLoss() && overload.leavesOut(lagMs())) {
+        merger.leaveOut(partial.get(), offset);
+      } else {
+        merger.standsBy(!state().leads());
+        unlessUnreadable(() -> merger.accept(partial.get(), offset, log.nowMs()));
       }
     }
   }

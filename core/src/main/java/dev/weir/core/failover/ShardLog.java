@@ -120,6 +120,9 @@ public interface ShardLog extends FencedLog {
   /** Serializes a result ahead of {@link #write}. Doing so again for the same decision is free. */
   void render(Result result, MergeDecision decision);
 
+  /** Does all the work of writing a result, and sends nothing. */
+  default void rehearse(Result result, MergeDecision decision) {}
+
   /**
    * Begins a transaction, and writes a result, its decision and the new ledger. Replies, once only
    * the commit is left, with the time at which the log stamped the result.

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.WeakHashMap;
 
@@ -335,6 +336,13 @@ final class FetchScheduler {
 
   boolean isUnhurried() {
     return cursorGroup.ready().isEmpty() || interval.isUnhurried();
+  }
+
+  /** See {@link FetchInterval#restMs}. Empty if it has no cursor to fetch for. */
+  OptionalLong restMs() {
+    return cursorGroup.ready().isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(interval.restMs());
   }
 
   boolean hasArrivals() {

@@ -52,6 +52,12 @@ public final class InputFeed {
     return schedulers.stream().allMatch(FetchScheduler::isUnhurried);
   }
 
+  /** How long the host may leave the reader without a tick, if nothing arrives. */
+  public long tickMs() {
+    long restMs = schedulers.stream().flatMapToLong(each -> each.restMs().stream()).min().orElse(0);
+    return Math.max(Reader.TICK_MS, restMs / 4);
+  }
+
   /** What its fetches are for at present. */
   public FetchPriority priority(long nowMs) {
     return reader.isOverdue(nowMs) ? FetchPriority.CLOSING : FetchPriority.LIVE;

@@ -47,4 +47,10 @@ public record EventTimeSlotFormula(
   public Object evaluate(Object[] fields) {
     return EventTime.WILD;
   }
+
+  @Override
+  public boolean evaluateInPlace(Event event, int field) {
+    event.setNumber(field, EventTime.WILD);
+    return true;
+  }
 }

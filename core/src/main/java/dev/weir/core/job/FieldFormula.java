@@ -23,6 +23,15 @@ public interface FieldFormula {
   Object evaluate(Object[] fields);
 
   /**
+   * Sets an event's field to what {@link #evaluate} would give, straight from the event's bytes.
+   *
+   * @return false if it set nothing, as it must unless the value is legal
+   */
+  default boolean evaluateInPlace(Event event, int field) {
+    return false;
+  }
+
+  /**
    * What it computes, however it was spelt, for a field whose name depends on the spelling.
    *
    * @param ofField says the same of another field

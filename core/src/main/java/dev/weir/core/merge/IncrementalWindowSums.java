@@ -5,6 +5,7 @@ import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The live window's sums, built as its partials arrive, so that only the last ones are left to add
@@ -78,9 +79,9 @@ final class IncrementalWindowSums {
     return Math.max(lastTailStrata, sums == null ? 0 : sums.table().tailStrata());
   }
 
-  /** Whether {@link #take} would have nothing left to add. */
-  boolean hasAdded(long ofWindowMs, List<Partial> chosen) {
-    return holds(ofWindowMs) && Set.copyOf(chosen).equals(Set.copyOf(sums.partials()));
+  /** Whether {@link #take} would carry on from what has been added. */
+  boolean carriesOn(long ofWindowMs, List<Partial> chosen) {
+    return holds(ofWindowMs) && Set.copyOf(chosen).containsAll(sums.partials());
   }
 
   void forget(long ofWindowMs) {
@@ -99,14 +100,24 @@ final class IncrementalWindowSums {
    * chosen.
    */
   WindowSums take(long ofWindowMs, List<Partial> chosen) {
-    boolean carriesOn = holds(ofWindowMs) && Set.copyOf(chosen).containsAll(sums.partials());
+    return takeLater(ofWindowMs, chosen).get();
+  }
+
+  /** The same, but what is left to add waits until the sums are asked for, which is done once. */
+  Supplier<WindowSums> takeLater(long ofWindowMs, List<Partial> chosen) {
+    boolean carriesOn = carriesOn(ofWindowMs, chosen);
     if (!carriesOn) {
       forget(ofWindowMs);
     }
     WindowSums all = carriesOn ? sums : emptySums();
     sums = carriesOn ? null : sums;
-    chosen.stream().filter(partial -> !carriesOn || !added.has(partial)).forEach(all::add);
+    List<Partial> left =
+        chosen.stream().filter(partial -> !carriesOn || !added.has(partial)).toList();
     lastTailStrata = all.table().tailStrata();
-    return all;
+    return () -> {
+      left.forEach(all::add);
+      lastTailStrata = all.table().tailStrata();
+      return all;
+    };
   }
 }

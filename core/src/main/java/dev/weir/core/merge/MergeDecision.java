@@ -41,9 +41,12 @@ public record MergeDecision(
    * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
-  public static final int METHOD = 20;
+  public static final int METHOD = 21;
 
-  /** It differs from {@link #METHOD} only in the bounds over skipped offsets. */
+  /** It differs from {@link #METHOD} only in replicates: see {@link WindowSums#of}. */
+  public static final int METHOD_WITH_STRAYS = 20;
+
+  /** It differs from the next only in the bounds over skipped offsets. */
   public static final int METHOD_WITH_ABSENT_PARTS = 19;
 
   /**
@@ -174,7 +177,8 @@ public record MergeDecision(
 
   /** Whether this build would compute the same result from it. */
   public boolean canBeReplayed() {
-    return method == METHOD || (isOfKnownMethod() && priorEvidence.histories().isEmpty());
+    return isOfKnownMethod()
+        && (method >= METHOD_WITH_STRAYS || priorEvidence.histories().isEmpty());
   }
 
   /** Whether this build can read all of it. */

@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -48,10 +47,10 @@ final class PendingWindow {
   private int finishedFor = -1;
 
   private boolean finished;
+  private boolean hasLeftOut;
 
   long firstOffset = Long.MAX_VALUE;
   long dueSinceMs = Long.MAX_VALUE;
-  long bytes;
 
   /** When its edges were first asked for; 0 if they never were. */
   long askedMs;
@@ -80,33 +79,39 @@ final class PendingWindow {
 
   /** Whether a partial is new. A finished window wants only those that report a loss. */
   boolean wants(Partial partial, int partitions) {
-    boolean needless =
-        finishedFor == partitions
-            && finished
-            && partial.spans().stream().noneMatch(span -> span.lossy() || span.voidsWindow());
+    boolean needless = finishedFor == partitions && finished && !partial.reportsLoss();
     return !needless && !offsetsById.containsKey(partial.header().id());
   }
 
-  /** Returns whether it keeps the partial. */
-  boolean add(Partial partial, long offset, int partitions) {
-    if (!wants(partial, partitions)) {
-      return false;
-    }
+  /** Takes a partial that it {@link #wants}. */
+  void add(Partial partial, long offset) {
     offsetsById.put(partial.header().id(), offset);
     partials.add(partial);
+    noteEnds(partial);
+    firstOffset = Math.min(firstOffset, offset);
+    partialsChanged();
+  }
+
+  /** Notes a partial that came, and is not kept. */
+  void leaveOut(Partial partial) {
+    hasLeftOut = true;
+    noteEnds(partial);
+  }
+
+  private void noteEnds(Partial partial) {
     partial.spans().stream()
         .filter(OffsetSpan::closes)
         .forEach(span -> closed.set(span.partition()));
-    firstOffset = Math.min(firstOffset, offset);
-    bytes += partial.bytes();
-    partialsChanged();
-    return true;
+  }
+
+  /** Whether its readers are done, and some of what they sent was left out. */
+  boolean willStayIncomplete(int partitions) {
+    return hasLeftOut && isClosed(partitions);
   }
 
   /** Takes a partial out for good, and gives its offset. */
   long discard(Partial partial) {
     partials.remove(partial);
-    bytes -= partial.bytes();
     partialsChanged();
     return offsetsById.get(partial.header().id());
   }
@@ -214,18 +219,6 @@ final class PendingWindow {
     return IntStream.range(0, partitions)
         .mapToObj(p -> used(p, before.apply(p)))
         .allMatch(each -> each.lossy() || each.extent().isBounded());
-  }
-
-  /**
-   * A partial for warming up. It prefers one that skipped offsets, and unless {@code mustSkip} it
-   * settles for any that has strata.
-   */
-  Optional<Partial> sample(boolean mustSkip) {
-    List<Partial> some = partials.stream().filter(partial -> partial.strata() > 0).toList();
-    return some.stream()
-        .filter(partial -> !partial.ranges().isEmpty())
-        .findFirst()
-        .or(() -> some.stream().filter(any -> !mustSkip).findFirst());
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SampledRange;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,43 +31,77 @@ final class SampledBlockLayout {
    *
    * @param slots where its slot is to be noted, by the block's number
    * @param position orders the partials of a series
-   * @param hash is the same in every shard, and in both kinds of series
+   * @param hash is the same in every shard
    */
   @SuppressWarnings("ArrayRecordComponent") // Shared, to be filled in.
   private record Entry(
       int[] slots, int number, long position, long hash, BlockVarianceEstimator.Block block) {}
 
-  private final List<BlockVarianceEstimator> series = new ArrayList<>();
+  /** A series of blocks. Its estimator is made only if some group needs it. */
+  private static final class Series {
+    /** {@link #NONE} for a reader's. */
+    final int partition;
 
-  /** By series; {@link #NONE} for a reader's. */
-  private final List<Integer> partitions = new ArrayList<>();
+    final List<Entry> entries;
+    final int firstSlot;
+    final double skipped;
+    final double exposure;
+    BlockVarianceEstimator estimator;
 
+    Series(int partition, List<Entry> entries, int firstSlot) {
+      this.partition = partition;
+      this.entries = entries;
+      this.firstSlot = firstSlot;
+      entries.sort((one, other) -> Long.compare(one.position(), other.position()));
+      var all = new BlockVarianceEstimator.Block(0, 0);
+      for (int i = 0; i < entries.size(); i++) {
+        Entry entry = entries.get(i);
+        entry.slots()[entry.number()] = firstSlot + i;
+        all = all.plus(entry.block());
+      }
+      skipped = all.skipped();
+      exposure = all.exposure();
+    }
+
+    int endSlot() {
+      return firstSlot + entries.size();
+    }
+  }
+
+  /** Where one partial's ranges in one partition go. */
+  @SuppressWarnings("ArrayRecordComponent") // As in an entry.
+  private record Target(int[] slots, long position, List<Entry> entries) {}
+
+  private final List<Series> series = new ArrayList<>();
   private final Map<Integer, Integer> seriesOfPartition = new HashMap<>();
 
   // Indexed by the partial's position in the window's sums.
   private final int[][] readerSlots;
-  private final List<Map<Integer, int[]>> partitionSlots = new ArrayList<>();
+  private final List<Map<Integer, Target>> targets = new ArrayList<>();
 
   private final int[] owners;
   private final double exposure;
+  private final double usualLength;
+  private final boolean areKeysHashed;
 
-  SampledBlockLayout(List<Partial> partials) {
+  SampledBlockLayout(List<Partial> partials, boolean areKeysHashed) {
+    this.areKeysHashed = areKeysHashed;
     readerSlots = new int[partials.size()][];
     Map<Long, List<Entry>> byReader = new TreeMap<>();
     Map<Integer, List<Entry>> byPartition = new TreeMap<>();
     for (int place = 0; place < partials.size(); place++) {
-      partitionSlots.add(new HashMap<>());
+      targets.add(new HashMap<>());
       enter(partials.get(place), place, byReader, byPartition);
     }
-    double usualLength = meanLength(byReader.values().stream().flatMap(List::stream).toList());
-    byReader.values().forEach(entries -> addSeries(entries, NONE, usualLength));
+    usualLength = meanLength(byReader.values().stream().flatMap(List::stream).toList());
+    byReader.values().forEach(entries -> addSeries(entries, NONE));
     exposure =
-        series.stream().mapToDouble(each -> each.exposure() * each.skipped()).sum()
-            / series.stream().mapToDouble(BlockVarianceEstimator::skipped).sum();
-    byPartition.forEach((partition, entries) -> addSeries(entries, partition, meanLength(entries)));
+        series.stream().mapToDouble(each -> each.exposure * each.skipped).sum()
+            / series.stream().mapToDouble(each -> each.skipped).sum();
+    byPartition.forEach((partition, entries) -> addSeries(entries, partition));
     owners = new int[slots()];
     for (int number = 0; number < series.size(); number++) {
-      Arrays.fill(owners, get(number).firstSlot(), get(number).endSlot(), number);
+      Arrays.fill(owners, series.get(number).firstSlot, series.get(number).endSlot(), number);
     }
   }
 
@@ -79,6 +112,11 @@ final class SampledBlockLayout {
       Map<Integer, List<Entry>> byPartition) {
     int blocks = partial.ranges().stream().mapToInt(SampledRange::block).max().orElse(-1) + 1;
     readerSlots[place] = noSlots(blocks);
+    if (blocks == 0) {
+      return;
+    }
+    List<Entry> ofReader =
+        byReader.computeIfAbsent(partial.header().source(), source -> new ArrayList<>());
     Map<Integer, Long> starts = new HashMap<>();
     long ofPartial = partial.header().windowMs();
     for (OffsetSpan span : partial.spans()) {
@@ -89,15 +127,27 @@ final class SampledBlockLayout {
       var block = BlockVarianceEstimator.Block.ofRange(range.read(), range.skipped());
       int partition = range.partition();
       long hash = HASHER.hashLongLongToLong(ofPartial, range.block());
-      int[] ofPartition =
-          partitionSlots.get(place).computeIfAbsent(partition, p -> noSlots(blocks));
+      Target target = targets.get(place).get(partition);
+      if (target == null) {
+        List<Entry> entries = byPartition.computeIfAbsent(partition, p -> new ArrayList<>());
+        target = new Target(noSlots(blocks), starts.getOrDefault(partition, 0L), entries);
+        targets.get(place).put(partition, target);
+      }
+      append(ofReader, new Entry(readerSlots[place], range.block(), place, hash, block));
       append(
-          byReader.computeIfAbsent(partial.header().source(), source -> new ArrayList<>()),
-          new Entry(readerSlots[place], range.block(), place, hash, block));
-      append(
-          byPartition.computeIfAbsent(partition, p -> new ArrayList<>()),
-          new Entry(ofPartition, range.block(), starts.getOrDefault(partition, 0L), hash, block));
+          target.entries(),
+          new Entry(
+              target.slots(), range.block(), target.position(), hashIn(partition, hash), block));
     }
+  }
+
+  /**
+   * Each partition has draws of its own, so strata with different homes err independently, even if
+   * a change of load gives them the same residuals. But unless keys are hashed, a stratum with a
+   * home may share its batches with one that has none, and then their blocks must hash alike.
+   */
+  private long hashIn(int partition, long hashOfBlock) {
+    return areKeysHashed ? HASHER.hashLongLongToLong(hashOfBlock, partition) : hashOfBlock;
   }
 
   private static int[] noSlots(int blocks) {
@@ -127,22 +177,11 @@ final class SampledBlockLayout {
     return BlockVarianceEstimator.meanLength(entries.stream().map(Entry::block).toList());
   }
 
-  private void addSeries(List<Entry> entries, int partition, double usualLength) {
-    entries.sort(Comparator.comparingLong(Entry::position));
-    int firstSlot = slots();
-    for (int i = 0; i < entries.size(); i++) {
-      entries.get(i).slots()[entries.get(i).number()] = firstSlot + i;
-    }
+  private void addSeries(List<Entry> entries, int partition) {
     if (partition != NONE) {
       seriesOfPartition.put(partition, series.size());
     }
-    partitions.add(partition);
-    series.add(
-        new BlockVarianceEstimator(
-            entries.stream().map(Entry::block).toList(),
-            entries.stream().mapToLong(Entry::hash).toArray(),
-            firstSlot,
-            usualLength));
+    series.add(new Series(partition, entries, slots()));
   }
 
   int size() {
@@ -150,7 +189,27 @@ final class SampledBlockLayout {
   }
 
   BlockVarianceEstimator get(int number) {
-    return series.get(number);
+    Series its = series.get(number);
+    if (its.estimator == null) {
+      its.estimator = estimatorOf(its);
+    }
+    return its.estimator;
+  }
+
+  private BlockVarianceEstimator estimatorOf(Series its) {
+    return new BlockVarianceEstimator(
+        its.entries.stream().map(Entry::block).toList(),
+        its.entries.stream().mapToLong(Entry::hash).toArray(),
+        its.firstSlot,
+        its.partition == NONE ? usualLength : meanLength(its.entries));
+  }
+
+  double skippedIn(int number) {
+    return series.get(number).skipped;
+  }
+
+  double exposureOf(int number) {
+    return series.get(number).exposure;
   }
 
   int slots() {
@@ -164,7 +223,7 @@ final class SampledBlockLayout {
 
   /** The partition of a series, or {@link #NONE} if it is a reader's. */
   int partitionOf(int number) {
-    return partitions.get(number);
+    return series.get(number).partition;
   }
 
   /** The number of a partition's series, or {@link #NONE} if it skipped nothing. */
@@ -182,7 +241,8 @@ final class SampledBlockLayout {
    * has no range of that partition. May be null.
    */
   int[] partitionSlots(int place, int partition) {
-    return partitionSlots.get(place).get(partition);
+    Target target = targets.get(place).get(partition);
+    return target == null ? null : target.slots();
   }
 
   /**

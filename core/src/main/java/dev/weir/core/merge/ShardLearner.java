@@ -4,6 +4,7 @@ import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What a {@link Merger} has learned from its shard's published windows, and keeps only in memory:
@@ -11,8 +12,9 @@ import java.util.Optional;
  */
 final class ShardLearner {
 
-  /** A window that a standby has added up, but has not closed. */
-  private record Postponed(long windowMs, WindowSums sums, List<MergeDecision.Used> used) {}
+  /** A window that a standby has nearly added up, and has not closed. */
+  private record Postponed(
+      long windowMs, Supplier<WindowSums> sums, List<MergeDecision.Used> used) {}
 
   private final CompiledJob compiled;
   private final SamplePlanner planner;
@@ -45,19 +47,24 @@ final class ShardLearner {
   }
 
   /** Leaves a window until {@link #catchUp}, since other shards may still be closing theirs. */
-  void postpone(long windowMs, WindowSums sums, List<MergeDecision.Used> used) {
+  void postpone(long windowMs, Supplier<WindowSums> sums, List<MergeDecision.Used> used) {
     postponed = Optional.of(new Postponed(windowMs, sums, used));
   }
 
   void catchUp() {
     Optional<Postponed> due = postponed;
     postponed = Optional.empty();
-    due.ifPresent(
-        window -> {
-          window.sums().close(window.used(), pastRates);
-          learn(window.windowMs(), window.sums());
-          running.release(window.sums());
-        });
+    try {
+      due.ifPresent(
+          window -> {
+            WindowSums sums = window.sums().get();
+            sums.close(window.used(), pastRates);
+            learn(window.windowMs(), sums);
+            running.release(sums);
+          });
+    } catch (UnreadablePartialException ignored) {
+      // The leader has reported it, and has published the window without it.
+    }
   }
 
   /** As {@link SamplePlanner#priorEvidence}. */

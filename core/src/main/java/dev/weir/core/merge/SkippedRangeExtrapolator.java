@@ -10,6 +10,7 @@ import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Sources;
+import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,8 +35,11 @@ final class SkippedRangeExtrapolator {
   /** Even if none was seen, this share of a group's events may be in other partitions. */
   static final double UNSEEN_STRAYS = 0.001;
 
+  private static final int CELLS_LOADED_AHEAD = 16;
+
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
+  private final Partial[] partials;
   private final KeyPartitioningDetector partitioning;
   private final SampledBlockLayout samples;
   private final BitSet thinReaders = new BitSet();
@@ -79,10 +83,16 @@ final class SkippedRangeExtrapolator {
 
   private final double[] worthSpread;
   private final int[] sourcesFed;
+  private final WireReader[] cells = new WireReader[CELLS_LOADED_AHEAD];
+
+  /** Written only so that the compiler cannot drop the loads that bring cells into the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   SkippedRangeExtrapolator(CompiledJob compiled, CompiledJob.Output output, WindowSums sums) {
     confidence = ConfidenceConstants.stated(output.query().confidence());
     this.sums = sums;
+    partials = sums.partials().toArray(Partial[]::new);
     partitioning = sums.homes();
     samples = sums.samples();
     for (int n = 0; n < samples.size(); n++) {
@@ -215,9 +225,27 @@ final class SkippedRangeExtrapolator {
         expect(source, home, stratum.estimator(termOf[source]).scannedEstimate());
       }
     }
-    for (int cell = 0; fed > 0 && cell < stratum.cellsWithBlocks(); cell++) {
-      addBlocks(stratum, cell, home, fed);
+    for (int first = 0; fed > 0 && first < stratum.cellsWithBlocks(); first += cells.length) {
+      int count = openCells(stratum, first);
+      for (int i = 0; i < count; i++) {
+        addBlocks(cells[i], stratum.placeOf(first + i), home, fed);
+      }
     }
+  }
+
+  /** Each cell is in another partial. In a loop this short, their cache misses overlap. */
+  private int openCells(StratumSums stratum, int first) {
+    int count = Math.min(cells.length, stratum.cellsWithBlocks() - first);
+    for (int i = 0; i < count; i++) {
+      cells[i] = partials[stratum.placeOf(first + i)].sums();
+      cells[i].skip(stratum.startOf(first + i));
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += cells[i].peek();
+    }
+    touched = sum;
+    return count;
   }
 
   /**
@@ -235,15 +263,13 @@ final class SkippedRangeExtrapolator {
   }
 
   /** Adds the worth of each of a cell's blocks to its slot. Strays go to their reader's series. */
-  private void addBlocks(StratumSums stratum, int cell, int home, int fed) {
-    int place = stratum.placeOf(cell);
+  private void addBlocks(WireReader in, int place, int home, int fed) {
     int[] ofReader = samples.readerSlots(place);
     int[] atHome =
         home == KeyPartitioningDetector.NONE ? null : samples.partitionSlots(place, home);
     int readerSlot = SampledBlockLayout.NONE;
-    WireReader in = sums.partials().get(place).sums();
-    in.skip(stratum.startOf(cell));
-    for (int end = in.remaining() - stratum.lengthOf(cell); in.remaining() > end; ) {
+    int length = in.count();
+    for (int end = in.remaining() - length; in.remaining() > end; ) {
       int block = in.integer();
       int slot = atHome == null ? SampledBlockLayout.NONE : atHome[block];
       if (slot == SampledBlockLayout.NONE) {
@@ -292,8 +318,8 @@ final class SkippedRangeExtrapolator {
         int series = samples.seriesOf(stratum.home());
         if (series != SampledBlockLayout.NONE) {
           double covered = (double) sums.coverage().covered(stratum.home());
-          home = Math.max(home, samples.get(series).exposure());
-          skippedAtHome = Math.max(skippedAtHome, samples.get(series).skipped() / covered);
+          home = Math.max(home, samples.exposureOf(series));
+          skippedAtHome = Math.max(skippedAtHome, samples.skippedIn(series) / covered);
         }
       }
     }

@@ -21,8 +21,7 @@ public final class StratumSums {
   // The columns of the {@code blocks} array.
   private static final int PLACE = 0;
   private static final int START = 1;
-  private static final int LENGTH = 2;
-  private static final int COLUMNS = 3;
+  private static final int COLUMNS = 2;
 
   private static final int[] NO_BLOCKS = {};
   private static final BreakdownRowReservoir[] NO_ROWS = {};
@@ -120,8 +119,12 @@ public final class StratumSums {
     tally.add(partition, votes, added - votes, partial.header().source(), place);
     if (!partial.ranges().isEmpty()) {
       addSkipped(itsBlocks.shortReal());
+      int start = itsBlocks.skip(0);
       int length = itsBlocks.count();
-      keep(place, itsBlocks.skip(length), length);
+      itsBlocks.skip(length);
+      if (length > 0) {
+        keep(place, start);
+      }
     }
   }
 
@@ -143,16 +146,13 @@ public final class StratumSums {
   }
 
   /** Notes where a cell's block estimates are in its partial. */
-  void keep(int place, int start, int length) {
-    if (length > 0) {
-      int at = COLUMNS * cellsWithBlocks++;
-      if (at == blocks.length) {
-        blocks = Arrays.copyOf(blocks, 2 * at + COLUMNS);
-      }
-      blocks[at + PLACE] = place;
-      blocks[at + START] = start;
-      blocks[at + LENGTH] = length;
+  void keep(int place, int start) {
+    int at = COLUMNS * cellsWithBlocks++;
+    if (at == blocks.length) {
+      blocks = Arrays.copyOf(blocks, 2 * at + COLUMNS);
     }
+    blocks[at + PLACE] = place;
+    blocks[at + START] = start;
   }
 
   int cellsWithBlocks() {
@@ -164,13 +164,9 @@ public final class StratumSums {
     return blocks[COLUMNS * cell + PLACE];
   }
 
-  /** The position in that partial's sums at which the cell's block estimates begin. */
+  /** The position in that partial's sums of the cell's block estimates, with their length first. */
   int startOf(int cell) {
     return blocks[COLUMNS * cell + START];
-  }
-
-  int lengthOf(int cell) {
-    return blocks[COLUMNS * cell + LENGTH];
   }
 
   public Stratum stratum() {

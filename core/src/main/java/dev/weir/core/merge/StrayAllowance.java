@@ -130,7 +130,7 @@ record StrayAllowance(
   }
 
   void write(WireWriter out, int method) {
-    if (method < MergeDecision.METHOD) {
+    if (method < MergeDecision.METHOD_WITH_STRAYS) {
       out.shortReal(0).number(0);
       if (method > MergeDecision.OLDEST_METHOD) {
         out.flag(false);
@@ -145,7 +145,7 @@ record StrayAllowance(
 
   /** Older methods' figures are passed over, since the rest of their decisions is still needed. */
   static StrayAllowance read(WireReader in, int method) {
-    if (method < MergeDecision.METHOD) {
+    if (method < MergeDecision.METHOD_WITH_STRAYS) {
       in.shortReal();
       GroupHistory.floats(in);
       if (method > MergeDecision.OLDEST_METHOD) {

@@ -12,13 +12,6 @@ import dev.weir.core.wire.WireReader;
  * also notes where each cell's blocks are in its partial, in case its stratum joins the head.
  */
 final class TailBlocks implements GroupColumn {
-  // The columns of a cell. Cells are numbered from 1, and each links to its stratum's one before.
-  private static final int PLACE = 0;
-  private static final int START = 1;
-  private static final int LENGTH = 2;
-  private static final int EARLIER = 3;
-  private static final int COLUMNS = 4;
-
   private static final int CELLS_LOADED_AHEAD = 64;
 
   private final int terms;
@@ -28,8 +21,7 @@ final class TailBlocks implements GroupColumn {
   private double[] sums = {};
 
   private int[] lastCells = {};
-  private int[] cells = {};
-  private int cellCount;
+  private final CellLinks cells = new CellLinks();
 
   /** Written only so that the compiler cannot drop the loads that bring strata into the cache. */
   @SuppressWarnings("unused")
@@ -59,7 +51,7 @@ final class TailBlocks implements GroupColumn {
 
   /** Adds the blocks of a run of a partial's cells, given the stratum of each. */
   void add(int[] strata, int from, int to, WireReader in, int place, double[] oddsByBlock) {
-    cells = FlatArrays.reserve(cells, COLUMNS * (cellCount + 1 + to - from));
+    cells.reserve(place, to - from);
     for (int first = from; first < to; first += CELLS_LOADED_AHEAD) {
       int end = Math.min(to, first + CELLS_LOADED_AHEAD);
       long sum = 0;
@@ -68,7 +60,7 @@ final class TailBlocks implements GroupColumn {
       }
       touched = sum;
       for (int cell = first; cell < end; cell++) {
-        addCell(strata[cell], in, place, oddsByBlock);
+        addCell(strata[cell], in, oddsByBlock);
       }
     }
   }
@@ -78,13 +70,14 @@ final class TailBlocks implements GroupColumn {
    * a(a + 1)·y² to the variance. Nothing is taken off for what was to be expected, which is right
    * for a stratum that most blocks lack, and cautious for any other.
    */
-  private void addCell(int stratum, WireReader in, int place, double[] oddsByBlock) {
+  private void addCell(int stratum, WireReader in, double[] oddsByBlock) {
     in.shortReal();
+    int start = in.skip(0);
     int length = in.count();
     if (length == 0) {
       return;
     }
-    link(stratum, place, in.skip(0), length);
+    lastCells[stratum] = cells.add(start, lastCells[stratum]);
     for (int end = in.remaining() - length; in.remaining() > end; ) {
       double odds = oddsByBlock[in.integer()];
       for (int term = 0; term < terms; term++) {
@@ -98,15 +91,6 @@ final class TailBlocks implements GroupColumn {
     }
   }
 
-  private void link(int stratum, int place, int start, int length) {
-    int at = COLUMNS * ++cellCount;
-    cells[at + PLACE] = place;
-    cells[at + START] = start;
-    cells[at + LENGTH] = length;
-    cells[at + EARLIER] = lastCells[stratum];
-    lastCells[stratum] = cellCount;
-  }
-
   double amount(int stratum, int term) {
     return sums[2 * (stratum * terms + term)];
   }
@@ -117,9 +101,7 @@ final class TailBlocks implements GroupColumn {
 
   void addTo(int stratum, StratumSums head) {
     head.addSkipped(amount(stratum, 0));
-    for (int at = COLUMNS * lastCells[stratum]; at > 0; at = COLUMNS * cells[at + EARLIER]) {
-      head.keep(cells[at + PLACE], cells[at + START], cells[at + LENGTH]);
-    }
+    cells.addTo(lastCells[stratum], head);
   }
 
   @Override
@@ -131,12 +113,13 @@ final class TailBlocks implements GroupColumn {
   @Override
   public void clear() {
     retain(new int[0]);
-    cellCount = 0;
+    cells.clear();
   }
 
   @Override
   public long bytes() {
     return (long) Double.BYTES * sums.length
-        + (long) Integer.BYTES * (lastCells.length + cells.length);
+        + (long) Integer.BYTES * lastCells.length
+        + cells.bytes();
   }
 }

@@ -38,6 +38,8 @@ final class TailBounds {
   /** An estimate below this is rounded to so many parts of a unit, and any other to whole units. */
   private static final double ESTIMATE_PARTS = 10_000;
 
+  private static final int RECENT = 256;
+
   private static final double IN_NO_BLOCK = Replicates.pack(new double[Replicates.COUNT]);
 
   /**
@@ -65,6 +67,12 @@ final class TailBounds {
   private double[] deviations;
 
   private final Peers[] peersByClass = new Peers[CLASSES];
+
+  // Some recent bounds, and whose they were. A ratio asks for those of its sums again, and small
+  // groups often have the same counts.
+  private final Bound[] recent = new Bound[RECENT];
+  private final int[] recentGroups = new int[RECENT];
+  private final double[] recentZ = new double[RECENT];
 
   TailBounds(
       CompiledJob compiled,
@@ -164,8 +172,26 @@ final class TailBounds {
 
   Bound bound(int group, ConfidenceConstants confidence) {
     Bound covered =
-        skipped == null ? Bound.exact(tail.value(group, source)) : extrapolated(group, confidence);
+        skipped == null ? Bound.exact(tail.value(group, source)) : remembered(group, confidence);
     return unread == null ? covered : UnreadInputEstimator.plus(covered, unread[group]);
+  }
+
+  private Bound remembered(int group, ConfidenceConstants confidence) {
+    int slot =
+        (int) (2 * events[group] + RECENT * confidence.z() + Math.signum(skipped[group]))
+            & (RECENT - 1);
+    int other = recentGroups[slot];
+    if (recent[slot] == null
+        || recentZ[slot] != confidence.z()
+        || tail.value(other, source) != tail.value(group, source)
+        || events[other] != events[group]
+        || skipped[other] != skipped[group]
+        || deviations[other] != deviations[group]) {
+      recent[slot] = extrapolated(group, confidence);
+      recentGroups[slot] = group;
+      recentZ[slot] = confidence.z();
+    }
+    return recent[slot];
   }
 
   private Bound extrapolated(int group, ConfidenceConstants confidence) {

@@ -95,11 +95,7 @@ final class WindowStrata {
     groups.forEach(StratumGroups::clear);
     plain.clear();
     Arrays.fill(places, 0);
-    blocks =
-        spare
-            .filter(old -> old.hasBlocks)
-            .map(old -> old.blocks)
-            .orElseGet(() -> new TailBlocks(compiled.terms().size()));
+    blocks = spare.map(old -> old.blocks).orElseGet(() -> new TailBlocks(compiled.terms().size()));
     blocks.clear();
     rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
     names.add(Stratum.OVERFLOW.name());

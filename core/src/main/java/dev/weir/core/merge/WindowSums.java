@@ -43,6 +43,7 @@ public final class WindowSums {
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
   private InvalidEvents invalidHere = InvalidEvents.NONE;
+  private boolean hashesByPartition = true;
 
   // Set by {@link #close}.
   private OffsetCoverage coverage;
@@ -81,6 +82,18 @@ public final class WindowSums {
   WindowSums(CompiledJob compiled, WindowStrata empty) {
     this.compiled = compiled;
     strata = empty;
+  }
+
+  /**
+   * The sums behind a decision, as its method made them. Older methods gave a block the same hash
+   * in every partition.
+   */
+  public static WindowSums of(
+      CompiledJob compiled, List<Partial> partials, MergeDecision decision) {
+    var sums =
+        new WindowSums(compiled, partials, decision.used(), decision.past(), decision.room());
+    sums.hashesByPartition = decision.method() > MergeDecision.METHOD_WITH_STRAYS;
+    return sums;
   }
 
   private static WindowStrata newTable(
@@ -284,7 +297,7 @@ public final class WindowSums {
 
   SampledBlockLayout samples() {
     if (samples == null) {
-      samples = new SampledBlockLayout(partials);
+      samples = new SampledBlockLayout(partials, hashesByPartition && partitioning.areKeysHashed());
     }
     return samples;
   }

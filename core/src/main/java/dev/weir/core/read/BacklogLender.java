@@ -107,6 +107,7 @@ final class BacklogLender {
             || (isAtEnd && shedder.lentMs < restFromMs);
     if (!live.seeksWindowEnds
         || !isDue
+        || (isAtEnd && awaitsWindowEnd(cursors, roundOffsets, nowMs - endMs))
         || nowMs - keptUpMs < Math.min(LAGS_FIRST_MS, (endMs - nowMs) / 3)
         || live.cursors().stream().anyMatch(cursor -> cursor.circularSample() != null)) {
       return;
@@ -119,6 +120,17 @@ final class BacklogLender {
       lend(able, (long) Math.max(excess, roundOffsets), pieceOffsets, isAtEnd);
       shedder.lentMs = nowMs;
     }
+  }
+
+  /**
+   * Whether to wait a moment to hear where a hot partition's window ends. Until then its rest
+   * cannot be cut into pieces, and whole it would be too much for one helper.
+   */
+  private boolean awaitsWindowEnd(
+      List<PartitionCursor> cursors, double roundOffsets, long sinceEndMs) {
+    return !isStarved()
+        && sinceEndMs < times.loanTakesMs() / 2
+        && cursors.stream().anyMatch(c -> c.leftOfWindow() - (double) c.passable() > roundOffsets);
   }
 
   /**

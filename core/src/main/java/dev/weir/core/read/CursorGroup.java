@@ -48,6 +48,12 @@ public final class CursorGroup {
   /** A partial that only shortens a possible rescue needs this many events for each stratum. */
   private static final int EVENTS_WORTH_SECURING = 20;
 
+  /** A partial with this many strata takes some 30 ms to write, and as long to merge. */
+  private static final int STRATA_THAT_DELAY_A_CLOSE = 100_000;
+
+  /** Such a partial is sent this long before the close, so that the window's last is small. */
+  private static final long LAST_PARTIAL_MS = 1000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final DeadlineSchedule schedule;
@@ -443,8 +449,24 @@ public final class CursorGroup {
                 || partials.isAnyWorthSending()
                 || isTooMuchToRescue(schedule.endMs(windowMs) - nowMs)))
         || (nowMs - sentMs > schedule.roundMs() && partials.isAnyFull())
+        || wouldDelayClose(schedule.endMs(windowMs), nowMs)
         || ready.stream()
             .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
+  }
+
+  /**
+   * Whether it is time to send a large partial, so that mergers add it before the window ends. A
+   * reader that is barely keeping up does not, since the extra partial could make it skip.
+   */
+  private boolean wouldDelayClose(long endMs, long nowMs) {
+    long dueMs = endMs - LAST_PARTIAL_MS;
+    return tickedMs < dueMs
+        && dueMs <= nowMs
+        && sendsBeforeClose
+        && !isClosing(nowMs)
+        && nowMs - sentMs > LAST_PARTIAL_MS / 2
+        && partials.unsentStrata() >= STRATA_THAT_DELAY_A_CLOSE
+        && (isSkipping(nowMs) || !shedder.mayMissClose(ready, nowMs));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.weir.core.read;
 
+import static dev.weir.core.read.FirstSkipLimit.SURELY_SHORT;
+import static dev.weir.core.read.FirstSkipLimit.WORTH_SKIPPING;
 import static java.util.Comparator.comparingDouble;
 
 import dev.weir.core.job.DeadlineSchedule;
@@ -40,18 +42,6 @@ final class LoadShedder {
     }
   }
 
-  /** Above this keep probability, fetching a range in pieces costs what skipping it saves. */
-  private static final double WORTH_SKIPPING = 0.9;
-
-  /** Below this keep probability, a cursor that is behind skips without waiting for more lag. */
-  private static final double SURELY_SHORT = 0.55;
-
-  /** A lag of this share of the time left in a window may still be made good by its close. */
-  private static final double RECOVERABLE_LAG = 0.2;
-
-  /** That lag is never taken to be more than this share of the deadline. */
-  private static final double MOST_RECOVERABLE_LAG = 0.45;
-
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
 
@@ -88,10 +78,18 @@ final class LoadShedder {
   /** About the share of its events that a busy reader decodes for a sample. */
   private static final double USUALLY_DECODED = 0.25;
 
+  /**
+   * Planners count on only 85% of a reported speed, since most are hopes of what sampling will
+   * save. A reader that gains nothing by sampling has proven its speed, and this raises that to
+   * 95%.
+   */
+  private static final double PROVEN_SPEED_WORTH = 1.12;
+
   private final DeadlineSchedule schedule;
   private final RescueSchedule rescueTimes;
   private final boolean decodesAllItReads;
   private final ThroughputEstimator throughput;
+  private final FirstSkipLimit firstSkip;
   private final LongUnaryOperator fixedDueMs;
 
   /** When its cursors last lent a range. */
@@ -119,6 +117,7 @@ final class LoadShedder {
     this.schedule = schedule;
     rescueTimes = new RescueSchedule(schedule);
     this.throughput = throughput;
+    firstSkip = new FirstSkipLimit(schedule, throughput);
     this.fixedDueMs = fixedDueMs;
     roundMs = (double) schedule.roundMs();
   }
@@ -154,14 +153,14 @@ final class LoadShedder {
     return clusterHasRoom() && fixedDueMs == null;
   }
 
-  /**
-   * Whether a cursor puts off skipping, since the cluster has room and there is time to use it.
-   * Room that comes at a close was reckoned for the next window, and says nothing of this one.
-   */
+  /** Whether a cursor puts off skipping, since the cluster has room and there is time to use it. */
   boolean countsOnHelp(PartitionCursor cursor, long nowMs) {
-    return clusterHasRoom()
-        && roomSinceMs < cursor.windowEndMs() - rescueTimes.loanTakesMs()
-        && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
+    return hasRoomFor(cursor) && nowMs < rescueTimes.lendsUntilMs(cursor.windowMs());
+  }
+
+  /** Room that comes at a close was reckoned for the next window, and says nothing of this one. */
+  private boolean hasRoomFor(PartitionCursor cursor) {
+    return clusterHasRoom() && roomSinceMs < cursor.windowEndMs() - rescueTimes.loanTakesMs();
   }
 
   /**
@@ -172,8 +171,9 @@ final class LoadShedder {
     double lengthMs = (double) schedule.windowLengthMs();
     double elapsedMs = (double) Math.max(schedule.roundMs(), nowMs - schedule.windowOf(nowMs));
     double decoded = throughput.lastingShareDecoded(decodesAllItReads, elapsedMs / lengthMs);
-    return throughput.lastingSpeedAt(
-        couldDecodeLess() ? Math.min(decoded, USUALLY_DECODED) : decoded);
+    return (throughput.gainsBySampling() ? 1 : PROVEN_SPEED_WORTH)
+        * throughput.lastingSpeedAt(
+            couldDecodeLess() ? Math.min(decoded, USUALLY_DECODED) : decoded);
   }
 
   /** How fast it will read the rest of a cursor's window, if the CPU stays as it is now. */
@@ -334,6 +334,12 @@ final class LoadShedder {
     return isSkipping(cursor, nowMs) || lagMs(cursor, nowMs) > slackMs();
   }
 
+  /** Whether cursors already lag by more than they may at a close, on average. */
+  boolean mayMissClose(List<PartitionCursor> cursors, long nowMs) {
+    return cursors.stream().mapToDouble(cursor -> lagMs(cursor, nowMs)).average().orElse(0)
+        > (double) schedule.readerLagMs();
+  }
+
   /**
    * Plans a cursor's next range.
    *
@@ -381,12 +387,7 @@ final class LoadShedder {
     return batches * cursor.growth.batchOffsets();
   }
 
-  /**
-   * The keep probability below which a cursor skips. The first skip of a window costs every group
-   * its exact counts, while lag costs nothing until the close. So a cursor with little lag skips
-   * only if it is far too slow, and the limit rises as its lag nears the most that it could still
-   * make good.
-   */
+  /** The keep probability below which a cursor skips. */
   private double skipsBelow(PartitionCursor cursor, long nowMs) {
     if (cursor.timeShare.isLight) {
       return SURELY_SHORT;
@@ -394,23 +395,9 @@ final class LoadShedder {
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
       return WORTH_SKIPPING;
     }
-    return firstSkipsBelow(lagMs(cursor, nowMs), leftMs(cursor, nowMs));
-  }
-
-  /**
-   * With a long tail, skipping a thousandth of a window takes half of all spend off its target. So
-   * such a reader always waits for the lag, and lets it grow further early in a window.
-   */
-  double firstSkipsBelow(double lagMs, double leftMs) {
-    double recoverableMs = slackMs() + RECOVERABLE_LAG * leftMs;
-    double surelyShort = 0;
-    if (!throughput.isLongTailed()) {
-      recoverableMs =
-          Math.min(recoverableMs, MOST_RECOVERABLE_LAG * (double) schedule.deadlineMs());
-      surelyShort = SURELY_SHORT;
-    }
-    double evidence = Math.min(1, lagMs / recoverableMs);
-    return surelyShort + (WORTH_SKIPPING - surelyShort) * evidence * evidence;
+    double leftMs = leftMs(cursor, nowMs);
+    double byLag = firstSkip.limitByLag(lagMs(cursor, nowMs), leftMs);
+    return isSkipping(nowMs) || isPaced ? byLag : Math.min(byLag, firstSkip.limitByHope(leftMs));
   }
 
   /**
@@ -454,9 +441,9 @@ final class LoadShedder {
    * The time that a cursor may take if that saves its window's first skip. Where all readers have
    * room, only a few ever need it, so mergers have little left to do after it.
    */
-  private double patienceMs(PartitionCursor cursor, long nowMs) {
-    return clusterHasRoom() && !isSkipping(nowMs)
-        ? (double) (schedule.sendByMs(cursor.windowMs()) - nowMs)
+  double patienceMs(PartitionCursor cursor, long nowMs) {
+    return hasRoomFor(cursor) && !isSkipping(nowMs)
+        ? (double) (schedule.sendByMs(cursor.windowMs()) - nowMs) - shortestRoundMs()
         : 0;
   }
 
@@ -464,7 +451,7 @@ final class LoadShedder {
     // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
     double measured =
         cursor.timeShare.efficiency(quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2));
-    return clusterHasRoom() && !isSkipping(nowMs)
+    return hasRoomFor(cursor) && !isSkipping(nowMs)
         ? Math.max(measured, LEAST_EFFICIENCY_WITH_ROOM)
         : measured;
   }
@@ -502,7 +489,7 @@ final class LoadShedder {
   /** How long the input that a cursor has yet to pass took to arrive. */
   private static double lagMs(PartitionCursor cursor, long nowMs) {
     return 1e3 * (double) cursor.backlog() / (1 + cursor.eventsPerSecond())
-        + (double) (nowMs - cursor.growth.heardMs());
+        + (double) cursor.growth.unheardMs(nowMs);
   }
 
   /**
@@ -523,20 +510,17 @@ final class LoadShedder {
   }
 
   /**
-   * The time until a cursor's window is due. A reader that skips anyway gains nothing by finishing
-   * late, since the time comes out of the next window. One that is far behind, or that may yet read
-   * everything, takes all the time there is.
+   * The time until a cursor's window is due. One that may yet read everything takes all the time
+   * there is. One that skips aims early however far behind it is, because its last ranges and the
+   * close take several round trips more. See {@code journal/bug-unread-tail.md}.
    */
   private double leftMs(PartitionCursor cursor, boolean skips, long nowMs) {
     double dueMs;
     if (fixedDueMs != null) {
       dueMs = (double) fixedDueMs.applyAsLong(cursor.windowMs());
     } else {
-      double latestMs = (double) schedule.readerLagMs();
-      double wantedMs = skips ? lagMs(cursor, nowMs) / 2 : latestMs;
-      dueMs =
-          (double) cursor.windowEndMs()
-              + Math.min(latestMs, Math.max(USUAL_LAG * latestMs, wantedMs));
+      double allowedMs = (skips ? USUAL_LAG : 1) * (double) schedule.readerLagMs();
+      dueMs = (double) cursor.windowEndMs() + allowedMs;
     }
     return Math.max(shortestRoundMs(), dueMs - (double) nowMs);
   }

@@ -264,6 +264,14 @@ final class OpenPartials {
     return unsentEvents(EVENTS_WORTH_A_STRATUM) > 0;
   }
 
+  /** The most strata in any partial that has not been sent. */
+  int unsentStrata() {
+    return windows.values().stream()
+        .mapToInt(window -> window.scanner == null ? 0 : window.scanner.strata())
+        .max()
+        .orElse(0);
+  }
+
   /** Sends the windows that every cursor has left. */
   void sendClosed() {
     long oldestMs = Long.MAX_VALUE;

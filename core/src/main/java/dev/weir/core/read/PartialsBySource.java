@@ -80,6 +80,10 @@ final class PartialsBySource {
     parts.values().forEach(part -> part.partials.sendBefore(limitMs));
   }
 
+  int unsentStrata() {
+    return parts.values().stream().mapToInt(part -> part.partials.unsentStrata()).sum();
+  }
+
   void sendClosed() {
     parts.values().forEach(part -> part.partials.sendClosed());
   }

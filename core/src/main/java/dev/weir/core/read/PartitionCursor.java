@@ -31,6 +31,7 @@ public final class PartitionCursor {
   final PartitionReadTimeShare timeShare = new PartitionReadTimeShare();
 
   private final SeenLogEnd seenEnd = new SeenLogEnd();
+  private final DoubtedWindows doubted = new DoubtedWindows();
 
   /** How many runs of offsets it has left unread in its window. */
   int gaps;
@@ -66,21 +67,6 @@ public final class PartitionCursor {
   private int epochBeforeFrom;
   private boolean opens;
   private boolean lossy;
-
-  /** Windows that start at or before this may have lost events that nobody counted. */
-  private long lossyUntilMs = -1;
-
-  /** Windows that start at or before this may have had events before the log's start. */
-  private long deletedUntilMs = -1;
-
-  /** Windows that end before this were closed by a stamp from the future. */
-  private long closedEarlyBeforeMs = -1;
-
-  /**
-   * The offset to which the log was last truncated. Batches before it do not show when the loss
-   * ended.
-   */
-  private long cutAt;
 
   /**
    * Whether the last window was closed exactly at this one's start, in which case no batch with an
@@ -202,6 +188,11 @@ public final class PartitionCursor {
     return growth.heardMs();
   }
 
+  /** Says that it is fetched for only this often, so that the time between is not lag. */
+  public void restFor(long ms) {
+    growth.restMs = ms;
+  }
+
   public double eventsPerSecond() {
     return growth.eventsPerSecond();
   }
@@ -247,7 +238,7 @@ public final class PartitionCursor {
     position = Math.max(offset, logStart);
     if (logStart > 0 && offset <= logStart) {
       // The records just before this were deleted, and may have been in this window.
-      deletedUntilMs = nowMs;
+      doubted.beganAtLogStart(nowMs);
     }
     beginSpan(true);
   }
@@ -322,7 +313,7 @@ public final class PartitionCursor {
    * itself.
    */
   boolean mayLend() {
-    return isLocated() && !isAtStart() && !suspectsLoss() && windowMs > deletedUntilMs;
+    return isLocated() && !isAtStart() && !suspectsLoss() && !doubted.mayFollowDeleted(windowMs);
   }
 
   /** Passes {@link #passable} offsets for another reader, and leaves a gap between its spans. */
@@ -363,7 +354,7 @@ public final class PartitionCursor {
   }
 
   private void suspectLoss(long nowMs) {
-    lossyUntilMs = Math.max(nowMs, windowMs);
+    doubted.lostUntil(Math.max(nowMs, windowMs));
     lossy |= !isAtStart();
   }
 
@@ -373,10 +364,7 @@ public final class PartitionCursor {
    * @return false if the batch is not to be taken
    */
   boolean closeBefore(EventBatch batch, long nowMs) {
-    if (batch.nextOffset() > cutAt) {
-      lossyUntilMs = Math.min(lossyUntilMs, batch.timestampMs());
-    }
-    deletedUntilMs = Math.min(deletedUntilMs, batch.timestampMs());
+    doubted.sawBatch(batch);
     seenEnd.sawBatch(batch);
     while (batch.timestampMs() >= windowEndMs() && !isDone()) {
       if (isHeld()) {
@@ -597,9 +585,8 @@ public final class PartitionCursor {
    */
   public void truncated(long keptTo, long nowMs) {
     searched = Searched.NOTHING;
-    lossyUntilMs = nowMs;
+    doubted.truncated(keptTo, nowMs);
     partials.sendAll();
-    cutAt = keptTo;
     growth.forgetEnd();
     seenEnd.forget();
     partials.add(windowMs, new OffsetSpan(partition, 0, 0, true, true, true));
@@ -638,7 +625,7 @@ public final class PartitionCursor {
    * long after its time, so those that it closes far too soon are flagged.
    */
   public void expectStampAhead(long stampMs) {
-    closedEarlyBeforeMs = stampMs - EventBatch.MOST_SKEW_MS;
+    doubted.expectStampAhead(stampMs);
   }
 
   private void close() {
@@ -677,10 +664,7 @@ public final class PartitionCursor {
   }
 
   private Doubt doubt(boolean closes) {
-    if (closes && windowEndMs() < closedEarlyBeforeMs) {
-      return Doubt.CLOSED_EARLY;
-    }
-    return opens && windowMs <= deletedUntilMs ? Doubt.FOLLOWS_DELETED : Doubt.NONE;
+    return doubted.ofSpan(windowMs, windowEndMs(), opens, closes);
   }
 
   private void beginSpan(boolean opensWindow) {
@@ -692,7 +676,7 @@ public final class PartitionCursor {
 
   /** Whether it has seen a sign that the log has lost some of its window. */
   boolean suspectsLoss() {
-    return lossy || windowMs <= lossyUntilMs || seenEnd.mayHaveLost(windowMs, position);
+    return lossy || doubted.mayBeLossy(windowMs) || seenEnd.mayHaveLost(windowMs, position);
   }
 
   /** Whether it has not yet read any batch of its window. */
@@ -711,7 +695,9 @@ public final class PartitionCursor {
    */
   void markReported() {
     reported =
-        windowMs <= Math.max(lossyUntilMs, deletedUntilMs) || (isAtStart() && !startWasProven)
+        doubted.mayBeLossy(windowMs)
+                || doubted.mayFollowDeleted(windowMs)
+                || (isAtStart() && !startWasProven)
             ? Checkpoint.startOf(windowMs)
             : new Checkpoint(windowMs, from, opens, windowMs, topicId, epochBeforeFrom);
   }

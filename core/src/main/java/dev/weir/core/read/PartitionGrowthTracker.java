@@ -21,6 +21,9 @@ final class PartitionGrowthTracker {
   /** The load has changed if the recent rate is this many standard deviations from the mean. */
   private static final double CHANGE_DEVIATIONS = 3;
 
+  /** For how long after {@link #heardMs} the partition is taken to be still silent. */
+  long restMs;
+
   private long visibleEnd = -1;
   private long heardMs;
   private double eventsPerSecond;
@@ -82,6 +85,11 @@ final class PartitionGrowthTracker {
   /** When the end was last learned, or 0 if it never was. */
   long heardMs() {
     return heardMs;
+  }
+
+  /** For how long events may have been arriving unheard of. */
+  long unheardMs(long nowMs) {
+    return Math.max(0, nowMs - heardMs - restMs);
   }
 
   double eventsPerSecond() {

@@ -82,18 +82,6 @@ public final class Reader {
 
   public static final long TICK_MS = 50;
 
-  /** Late windows get a short round this often, even when no time is spare. */
-  private static final long LATE_TRICKLE_MS = 400;
-
-  /** The same for those that are hurried. A window takes several rounds, however little is read. */
-  private static final long HURRIED_TRICKLE_MS = 150;
-
-  /**
-   * Late windows that are more than so many windows old are hurried. Otherwise a busy reader would
-   * take about as long to work off an outage as the outage lasted.
-   */
-  private static final int VERY_OLD_WINDOWS = 3;
-
   /**
    * The most spans that are read past an open transaction, since each costs a partial. Any others
    * are left missing.
@@ -109,6 +97,7 @@ public final class Reader {
   private final ScannerPool scanners;
   private final CursorGroup live;
   private final CursorGroup late;
+  private final LateWindows lateWindows;
   private final HelpingCursors helping;
   private final BacklogLender lender;
   private final RereadTimer rereads = new RereadTimer();
@@ -124,8 +113,6 @@ public final class Reader {
   private long tickedMs;
   private long beginMs;
   private long endMs = Long.MAX_VALUE;
-  private long lateWindowMs;
-  private long lateDueMs;
   private Set<Integer> rescuedByAnyone = Set.of();
 
   // How many partitions it had when each of the last two plans came.
@@ -138,7 +125,8 @@ public final class Reader {
     rescueTimes = new RescueSchedule(schedule);
     scanners = new ScannerPool(setup.scanning(), setup.decodableNow(), !setup.keepsOrder());
     live = cursorGroup(null, true);
-    late = cursorGroup(windowMs -> lateDueMs, true);
+    lateWindows = new LateWindows(schedule, dueMs -> cursorGroup(dueMs, true));
+    late = lateWindows.late;
     helping =
         new HelpingCursors(
             rescueTimes,
@@ -337,15 +325,7 @@ public final class Reader {
         nowMs);
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
-    long trickleMs = isHurried(lateWindowMs, nowMs) ? HURRIED_TRICKLE_MS : LATE_TRICKLE_MS;
-    boolean isLatesTurn =
-        (helpedMs == Long.MAX_VALUE || nowMs < schedule.endMs(helpedMs))
-            && (isSpare || nowMs - late.deliveredMs() > trickleMs);
-    // Windows that a trailing partition has passed over are not worth trailing again for.
-    long owedBeforeMs = isSpare ? Long.MAX_VALUE : schedule.liveWindow(nowMs);
-    late.choose(
-        c -> isLatesTurn && c.windowMs() < owedBeforeMs, roundMs / (isSpare ? 2 : 4), nowMs);
-    allowForLateWindow(nowMs);
+    lateWindows.choose(isSpare, helpedMs, nowMs);
   }
 
   /** While a window is open, a reader helps only in its spare time. */
@@ -369,24 +349,6 @@ public final class Reader {
     for (PartitionCursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
       cursor.holdAt(schedule.backlogHeldAtMs(oldestMs));
     }
-  }
-
-  /**
-   * Sets when the oldest late window is due. It gets four fifths of a window's length, or three
-   * tenths if it is very old. That time starts again if no batch has come for a while.
-   */
-  private void allowForLateWindow(long nowMs) {
-    long oldestMs =
-        late.ready().stream().mapToLong(PartitionCursor::windowMs).min().orElse(lateWindowMs);
-    if (oldestMs != lateWindowMs || nowMs - late.deliveredMs() > 4 * LATE_TRICKLE_MS) {
-      lateWindowMs = oldestMs;
-      long lengthMs = schedule.windowLengthMs();
-      lateDueMs = nowMs + lengthMs * (isHurried(oldestMs, nowMs) ? 3 : 8) / 10;
-    }
-  }
-
-  private boolean isHurried(long windowMs, long nowMs) {
-    return nowMs - windowMs > VERY_OLD_WINDOWS * schedule.windowLengthMs();
   }
 
   /**
@@ -550,7 +512,7 @@ public final class Reader {
             && late.cursors().isEmpty();
     if (rereads.isDue(isStuck, schedule.deadlineMs() + 2 * Merger.PATIENCE_MS, nowMs)) {
       for (int partition : partitions()) {
-        leaveForLater(
+        lateWindows.leaveForLater(
             cursor(partition, Checkpoint.startOf(settledBeforeMs)),
             schedule.endMs(settledBeforeMs));
       }
@@ -571,7 +533,7 @@ public final class Reader {
         successor.growth.continueFrom(behind.growth);
         successor.seenEnd().continueFrom(behind.seenEnd());
         live.add(successor);
-        leaveForLater(behind, nextMs);
+        lateWindows.leaveForLater(behind, nextMs);
       }
     }
     for (PartitionCursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
@@ -589,23 +551,6 @@ public final class Reader {
    */
   private static boolean isTrailing(PartitionCursor behind) {
     return behind.windowMs() == behind.succeededAtMs && behind.backlog() > 0;
-  }
-
-  /**
-   * Makes a cursor a late one. During a long outage an existing late cursor is extended instead, so
-   * that their number stays bounded.
-   */
-  private void leaveForLater(PartitionCursor behind, long untilMs) {
-    for (PartitionCursor earlier : late.cursors()) {
-      if (earlier.partition() == behind.partition()
-          && earlier.stopsAtMs() == behind.windowMs()
-          && behind.isAtStart()) {
-        earlier.stopAt(untilMs);
-        return;
-      }
-    }
-    behind.stopAt(untilMs);
-    late.add(behind);
   }
 
   public Stats stats() {

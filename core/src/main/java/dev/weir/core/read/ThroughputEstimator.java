@@ -41,6 +41,11 @@ final class ThroughputEstimator {
    */
   private static final double WORTH_SAMPLING = 0.45;
 
+  /** Code that is not compiled yet may be this many times too slow, which halves every so often. */
+  private static final double COLD_SLOWNESS = 8;
+
+  private static final double COLD_HALF_LIFE_MS = 1500;
+
   /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
@@ -83,6 +88,10 @@ final class ThroughputEstimator {
   private double idleMs;
   private double plainShare;
   private double unkeyedShare;
+  private double coldness = 1;
+
+  /** What {@link #plainShare} would be if all events had been plain. It grows from 0 to 1. */
+  private double mostPlainShare;
 
   // In the present tick.
   private long events;
@@ -111,6 +120,7 @@ final class ThroughputEstimator {
   /** Notes how many of a finished partial's events were in strata too small to sample. */
   void countPartial(long eventsRead, long decodedPlainly) {
     plainShare = movedTowards(plainShare, decodedPlainly, eventsRead);
+    mostPlainShare = movedTowards(mostPlainShare, eventsRead, eventsRead);
   }
 
   /** The same for those that were decoded to find their strata. */
@@ -133,6 +143,16 @@ final class ThroughputEstimator {
     return plainShare > LONG_TAIL;
   }
 
+  /** Also true of a new reader, until its first partials show a short tail. */
+  boolean mayBeLongTailed() {
+    return plainShare >= LONG_TAIL * mostPlainShare;
+  }
+
+  /** How many times as fast it may become as its code is compiled. That soon falls to 1. */
+  double hopedWarmUp() {
+    return 1 + (COLD_SLOWNESS - 1) * coldness;
+  }
+
   /**
    * Notes that a new window's reservoirs are empty, so that all its first events will be decoded.
    */
@@ -148,6 +168,7 @@ final class ThroughputEstimator {
       double share = (double) decoded / (double) events;
       double eventMs = Math.max(1e-3, shareOfTick * countedMs) / (double) events;
       regress(share, eventMs, countedMs);
+      coldness *= ExponentialDecay.kept(countedMs, COLD_HALF_LIFE_MS);
       recentEventMs.add(eventMs, (double) events, countedMs);
       steadyEventMs.add(eventMs, (double) events, countedMs);
       steadilyDecoded.add(share, (double) events, countedMs);

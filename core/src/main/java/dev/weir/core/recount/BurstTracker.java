@@ -6,6 +6,9 @@ public final class BurstTracker {
   /** A burst counts as over only after this long without shedding. */
   public static final long CALM_MS = 2000;
 
+  /** The reference load's burst, and time to catch up after it. */
+  private static final long USUAL_BURST_MS = 75_000;
+
   /** A burst that has lasted this long may never end, so recounts stop waiting for it to. */
   private static final long LONGEST_BURST_MS = 180_000;
 
@@ -26,6 +29,10 @@ public final class BurstTracker {
 
   public boolean isInBurst(long nowMs) {
     return nowMs - shedMs < CALM_MS;
+  }
+
+  public boolean isLongerThanUsual(long nowMs) {
+    return isInBurst(nowMs) && nowMs - beganMs >= USUAL_BURST_MS;
   }
 
   public boolean isLasting(long nowMs) {

@@ -220,10 +220,7 @@ public final class RecountBacklog {
   }
 
   public RecountUrgency urgency(long windowMs) {
-    if (waiting.get(Need.OPEN).contains(windowMs)) {
-      return RecountUrgency.OPEN;
-    }
-    return thin.has(windowMs) ? RecountUrgency.THIN : RecountUrgency.ORDINARY;
+    return waiting.get(Need.OPEN).contains(windowMs) ? RecountUrgency.OPEN : thin.urgency(windowMs);
   }
 
   /** They are saved in a record of their own, which older builds pass over. */

@@ -36,13 +36,17 @@ public record RecountRequest(
       out.word(request.id).number(request.windowMs).number(request.wanted.size());
       request.wanted.forEach((partition, extent) -> extent.write(out.number(partition)));
     }
-    // Older builds stop reading before the second of these, or before both.
+    // Older builds stop reading before one of these, and take the very thin for thin at most.
     long open = count(requests, RecountUrgency.OPEN);
-    long thin = count(requests, RecountUrgency.THIN);
+    long veryThin = count(requests, RecountUrgency.VERY_THIN);
+    long thin = veryThin + count(requests, RecountUrgency.THIN);
     if (open + thin > 0) {
       out.number(open);
     }
-    return (thin == 0 ? out : out.number(thin)).seal();
+    if (thin > 0) {
+      out.number(thin);
+    }
+    return (veryThin == 0 ? out : out.number(veryThin)).seal();
   }
 
   private static long count(List<RecountRequest> requests, RecountUrgency urgency) {
@@ -62,13 +66,17 @@ public record RecountRequest(
       }
       requests.add(request);
     }
-    int rank = 0;
-    for (RecountUrgency urgency : List.of(RecountUrgency.OPEN, RecountUrgency.THIN)) {
-      for (int left = in.remaining() > Integer.BYTES ? in.integer() : 0; left > 0; left--) {
-        requests.set(rank, requests.get(rank).as(urgency));
-        rank++;
-      }
-    }
+    int open = mark(requests, 0, in, RecountUrgency.OPEN);
+    mark(requests, open, in, RecountUrgency.THIN);
+    mark(requests, open, in, RecountUrgency.VERY_THIN);
     return requests;
+  }
+
+  /** Reads how many requests from a rank on have an urgency, and returns that number. */
+  private static int mark(
+      List<RecountRequest> requests, int rank, WireReader in, RecountUrgency urgency) {
+    int count = in.remaining() > Integer.BYTES ? in.integer() : 0;
+    requests.subList(rank, rank + count).replaceAll(each -> each.as(urgency));
+    return count;
   }
 }

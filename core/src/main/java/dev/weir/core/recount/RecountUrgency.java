@@ -4,7 +4,9 @@ package dev.weir.core.recount;
 public enum RecountUrgency {
   /** Its result missed input, so totals over it have no useful upper bound. */
   OPEN,
-  /** It is one of the {@link ThinWindows}. */
+  /** At most an eighth of it was read, so it alone may give a total most of its width. */
+  VERY_THIN,
+  /** It is one of the other {@link ThinWindows}. */
   THIN,
   ORDINARY
 }

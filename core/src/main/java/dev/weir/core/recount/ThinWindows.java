@@ -26,6 +26,8 @@ public final class ThinWindows {
   /** Small enough to be saved with every recount. Those that would go last are forgotten. */
   private static final int MOST_WINDOWS = 10_000;
 
+  private static final int HALVINGS_IF_VERY_THIN = 3;
+
   /** For each window, how often its events can be halved and still be as many as were read. */
   private final NavigableMap<Long, Integer> halvings = new TreeMap<>();
 
@@ -53,14 +55,18 @@ public final class ThinWindows {
   }
 
   void remove(long windowMs) {
-    if (has(windowMs)) {
+    if (halvings.containsKey(windowMs)) {
       order.remove(windowMs);
       halvings.remove(windowMs);
     }
   }
 
-  boolean has(long windowMs) {
-    return halvings.containsKey(windowMs);
+  RecountUrgency urgency(long windowMs) {
+    int times = halvings.getOrDefault(windowMs, 0);
+    if (times >= HALVINGS_IF_VERY_THIN) {
+      return RecountUrgency.VERY_THIN;
+    }
+    return times > 0 ? RecountUrgency.THIN : RecountUrgency.ORDINARY;
   }
 
   Stream<Long> thinnestFirst() {

@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
@@ -49,7 +49,7 @@ public final class Partial {
 
   private static final int VERSION = 6;
 
-  /** Larger sums stay compressed until they are added, unless their blocks are needed again. */
+  /** Larger sums stay compressed until they are needed. */
   private static final int MOST_BYTES_UNPACKED = 64 << 10;
 
   private final Header header;
@@ -100,10 +100,16 @@ public final class Partial {
     InvalidEvents invalid = InvalidEvents.read(in);
     int strata = in.integer();
     ByteBuffer packed = in.stillCompressed();
-    HeldSums sums =
-        ranges.isEmpty() && packed.remaining() > MOST_BYTES_UNPACKED
-            ? new HeldSums.InMemory(packed, true)
-            : HeldSums.of(new WireReader(packed).compressed());
+    HeldSums sums;
+    if (packed.remaining() <= MOST_BYTES_UNPACKED) {
+      sums = HeldSums.of(new WireReader(packed).compressed());
+    } else {
+      // The blocks of one that skipped are read again at the close.
+      sums =
+          ranges.isEmpty()
+              ? new HeldSums.InMemory(packed, true)
+              : new HeldSums.UnpackedOnce(packed);
+    }
     return new Partial(header, counts, ranges, invalid, strata, sums, in.hasMore() && in.flag());
   }
 
@@ -153,6 +159,11 @@ public final class Partial {
     return header.spans();
   }
 
+  /** Whether it says that input was lost or is withdrawn, which no other partial may say. */
+  public boolean reportsLoss() {
+    return spans().stream().anyMatch(span -> span.lossy() || span.voidsWindow());
+  }
+
   public EventCounts counts() {
     return counts;
   }
@@ -190,9 +201,9 @@ public final class Partial {
     return store.apply(sumsAsBytes()).map(HeldSums.Stored::new).map(this::with).orElse(this);
   }
 
-  /** The same partial, with the bytes of its sums in a copy that someone else has made. */
-  public Partial withSumsCopiedBy(UnaryOperator<ByteBuffer> copier) {
-    return with(sums.copiedBy(copier));
+  /** The same partial with its sums in some other memory, if that has room for so many bytes. */
+  public Partial withSumsMovedTo(IntFunction<Optional<ByteBuffer>> memory) {
+    return with(sums.movedTo(memory));
   }
 
   /** The same sums, as if other offsets had held the same events. */
@@ -205,8 +216,9 @@ public final class Partial {
     return new Partial(header, counts, ranges, invalidHere, 0, HeldSums.NONE, false);
   }
 
-  /** About how much memory it takes. */
+  /** About how much memory it takes, with a merger's notes of where its cells' blocks are. */
   public int bytes() {
-    return sums.heapBytes() + 256 + 48 * (ranges.size() + spans().size());
+    int notes = ranges.isEmpty() ? 0 : Long.BYTES * strata;
+    return sums.heapBytes() + notes + 256 + 48 * (ranges.size() + spans().size());
   }
 }

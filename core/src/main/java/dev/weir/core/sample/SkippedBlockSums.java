@@ -99,8 +99,7 @@ final class SkippedBlockSums {
   }
 
   void clear() {
-    Arrays.fill(sums, 0);
-    Arrays.fill(touched, 0);
+    end(0); // That zeroes the few sums that an unfinished block has left.
     Arrays.fill(eventsSkipped, 0);
     Arrays.fill(firstEntries, 0);
     log.cutTo(0);

@@ -143,6 +143,11 @@ public final class WireReader {
     return items;
   }
 
+  /** The next byte, which stays unread. */
+  public byte peek() {
+    return bytes[Objects.checkIndex(position, limit)];
+  }
+
   public boolean flag() {
     return number() != 0;
   }
@@ -195,14 +200,29 @@ public final class WireReader {
 
   /** Reads what {@link WireWriter#compressed} wrote. */
   public byte[] compressed() {
+    byte[] value = new byte[unpackedLength()];
+    unpackTo(ByteBuffer.wrap(value));
+    return value;
+  }
+
+  /** How many bytes {@link #compressed} would give now. */
+  public int unpackedLength() {
+    int start = position;
+    int length = Objects.checkIndex(integer(), BEST_COMPRESSION * count());
+    position = start;
+    return length;
+  }
+
+  /** Reads them into a buffer on the heap that has just so many, and leaves its position. */
+  public void unpackTo(ByteBuffer room) {
     int length = integer();
-    int compressedLength = count();
-    byte[] value = new byte[Objects.checkIndex(length, BEST_COMPRESSION * compressedLength)];
+    int packed = count();
+    int at = room.arrayOffset() + room.position();
     LZ4SafeDecompressor lz4 = LZ4Factory.fastestInstance().safeDecompressor();
-    if (lz4.decompress(bytes, advance(compressedLength), compressedLength, value, 0) != length) {
+    if (lz4.decompress(bytes, advance(packed), packed, room.array(), at, room.remaining())
+        != length) {
       throw new BufferUnderflowException();
     }
-    return value;
   }
 
   /** Passes over what {@link WireWriter#compressed} wrote, and gives it as it is, with no copy. */

@@ -10,7 +10,6 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptedCutsTest {
 
@@ -119,16 +118,14 @@ class AcceptedCutsTest {
 
   @Test
   void cutsThatWereAllMadeAfreshOverruleNoResult() {
-    var first = Cuts.of(1, true, "topic", 1, List.of(new WindowBoundaryCut.End(0, 3, 0, false)));
+    var ends = List.of(new WindowBoundaryCut.End(0, 3, 0, false));
+    var first =
+        new WindowBoundaryCut(window(0), window(1), window(2), true, "node", "topic", 1, ends);
 
     assertThat(table(first, missed(2, 0, false)).of(0).wasMissedWithoutLoss(window(2))).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Known issue: CUT-1, a result that races with a cut before any end was read has no bill",
-      withExceptions = AssertionError.class)
   void cutsThatGoBackToTheJobsStartOverruleAResultThoughNoEndWasRead() {
     var first = Cuts.of(0, true, "topic", 1, List.of(new WindowBoundaryCut.End(0, 0, 0, false)));
     AcceptedCuts table = table(first, missed(1, 0, false), missed(2, 0, false));

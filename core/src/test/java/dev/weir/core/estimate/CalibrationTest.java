@@ -10,7 +10,7 @@ class CalibrationTest {
 
   private static final ConfidenceConstants SURE = ConfidenceConstants.stated(0.95);
 
-  /** The worked example in docs/bounds.md. */
+  /** The worked example in docs/internals/estimators.md. */
   @Test
   void allowsForPhantomsWhenTheSampleLooksPerfect() {
     RatioEstimator estimator = new RatioEstimator();

@@ -51,6 +51,24 @@ class InputFeedTest {
   private long highWatermark = Long.MAX_VALUE;
   private int epoch;
   private long firstEpochEnd;
+  private boolean keepsOrder = true;
+  private final List<String> requests = new ArrayList<>();
+
+  @Test
+  void aSilentPartitionIsAskedSeldomAndYetWhatComesJustBeforeACloseIsReadInTime() {
+    keepsOrder = false;
+    append(4);
+    startReaderAt(4);
+    run((int) ((window(20) - nowMs) / 100) + 2);
+    requests.clear();
+    run((int) ((window(21) - nowMs) / 100) - 2);
+    assertThat(requests).hasSizeBetween(9, 13).containsOnly("fetch");
+
+    append(20, 20);
+    run(3);
+    assertThat(missing(20)).hasValue(0);
+    assertThat(merger.draft(window(20)).result().events()).isEqualTo(20);
+  }
 
   @Test
   void aTailThatWasHeardOfAndLostUnreadFlagsItsWindowsAndNoOthers() {
@@ -215,7 +233,7 @@ class InputFeedTest {
           merger.accept(sent, ++ids, nowMs);
         };
     Reader reader =
-        new Reader(new Reader.Setup(Toy.scanning(Toy.COMPILED), true, outbox, () -> ++ids));
+        new Reader(new Reader.Setup(Toy.scanning(Toy.COMPILED), keepsOrder, outbox, () -> ++ids));
     reader.assign(0, checkpoint);
     answers.clear();
     feed = new InputFeed(reader, log(), (partition, from, to, why) -> {});
@@ -266,6 +284,7 @@ class InputFeedTest {
 
   @SuppressWarnings("unchecked") // Every handler takes a map by partition.
   private boolean request(String method, Object asked, Object handler) {
+    requests.add(method);
     Object answer =
         asked instanceof Want want
             ? fetch(want)

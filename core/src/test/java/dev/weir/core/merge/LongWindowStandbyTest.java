@@ -4,6 +4,8 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A standby is given the leader's partials and ledgers, and drafts nothing until it must. */
@@ -47,6 +49,29 @@ class LongWindowStandbyTest {
     assertThat(standby.plan().partitionEvents()).hasSize(PARTITIONS);
     assertThat(standby.plan().toBytes()).isEqualTo(leader.merger.plan().toBytes());
     Merger.Draft own = standby.draft(window(2));
+    Merger.Draft published = leader.publish();
+    assertThat(own.decision().toBytes()).isEqualTo(published.decision().toBytes());
+    assertThat(own.result().answers().equals(published.result().answers())).isTrue();
+  }
+
+  @Test
+  void rehearsingSkipsAndLeavingPartialsUntilAfterTheCloseChangeNothingThatItWouldPublish() {
+    start(60_000);
+    standby.standsBy(true);
+    List<Long> skippedInRehearsals = new ArrayList<>();
+    for (int nth = 0; nth < 5; nth++) {
+      read(nth, 1);
+      standby
+          .rehearsal(window(nth))
+          .ifPresent(draft -> skippedInRehearsals.add(draft.result().eventsUnopened()));
+      assertThat(standby.rehearsal(window(nth))).isEmpty();
+      leader.publish();
+      standby.settle(leader.merger.ledger(), window(nth + 1));
+    }
+    assertThat(skippedInRehearsals).map(Long::signum).containsExactly(0, 1, 1, 1);
+
+    read(5, 0.8);
+    Merger.Draft own = standby.draft(window(5));
     Merger.Draft published = leader.publish();
     assertThat(own.decision().toBytes()).isEqualTo(published.decision().toBytes());
     assertThat(own.result().answers().equals(published.result().answers())).isTrue();

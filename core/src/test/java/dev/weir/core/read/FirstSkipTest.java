@@ -12,22 +12,31 @@ class FirstSkipTest {
   private static final double KEEP = 0.5;
 
   private final ThroughputEstimator throughput = new ThroughputEstimator();
-  private final LoadShedder shedder =
-      new LoadShedder(new DeadlineSchedule(Toy.COMPILED.job()), throughput, null, false);
+  private final FirstSkipLimit firstSkip =
+      new FirstSkipLimit(new DeadlineSchedule(Toy.COMPILED.job()), throughput);
 
   @Test
   void withFewGroupsItSkipsAtOnce() {
     throughput.countPartial(4_000_000, 40_000);
 
-    assertThat(shedder.firstSkipsBelow(400, 8000)).isGreaterThan(KEEP);
+    assertThat(firstSkip.limitByLag(400, 8000)).isGreaterThan(KEEP);
   }
 
   @Test
   void withALongTailItSkipsOnlyOnceItsLagCannotBeMadeGood() {
     throughput.countPartial(4_000_000, 1_200_000);
 
-    assertThat(shedder.firstSkipsBelow(1200, 8000)).isLessThan(KEEP);
-    assertThat(shedder.firstSkipsBelow(2000, 8000)).isGreaterThan(KEEP);
-    assertThat(shedder.firstSkipsBelow(600, 1000)).isGreaterThan(KEEP);
+    assertThat(firstSkip.limitByLag(1200, 8000)).isLessThan(KEEP);
+    assertThat(firstSkip.limitByLag(2000, 8000)).isGreaterThan(KEEP);
+    assertThat(firstSkip.limitByLag(600, 1000)).isGreaterThan(KEEP);
+  }
+
+  @Test
+  void hopeOfMoreSpeedEndsAtTheCloseAndOnceTheTailIsSeenToBeShort() {
+    assertThat(firstSkip.limitByHope(8000)).isLessThan(KEEP);
+    assertThat(firstSkip.limitByHope(700)).isEqualTo(FirstSkipLimit.WORTH_SKIPPING);
+
+    throughput.countPartial(40_000, 400);
+    assertThat(firstSkip.limitByHope(8000)).isEqualTo(FirstSkipLimit.WORTH_SKIPPING);
   }
 }

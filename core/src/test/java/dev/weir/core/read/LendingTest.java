@@ -127,11 +127,28 @@ class LendingTest {
     owner.borrow(List.of(), true, NOW_MS - 2000);
     owner.borrow(List.of(), true, NOW_MS);
     assertThat(shedder.countsOnHelp(own, NOW_MS + 100)).isTrue();
+    assertThat(shedder.patienceMs(own, NOW_MS + 100)).isPositive();
 
     owner.borrow(List.of(), false, NOW_MS);
     owner.borrow(List.of(), true, NOW_MS + 100);
 
     assertThat(shedder.countsOnHelp(own, NOW_MS + 100)).isFalse();
+    assertThat(shedder.patienceMs(own, NOW_MS + 100)).isZero();
+  }
+
+  @Test
+  void aHotPartitionsLastBacklogIsLentInPiecesOnceItsEndIsKnown() {
+    owner.borrow(List.of(), true, NOW_MS - 2000);
+    own.sawEnd(1_000_000, NOW_MS);
+    owner.schedule(NOW_MS);
+    owner.tick(NOW_MS, 1);
+    owner.tick(NOW_MS + 50, 1);
+    assertThat(owner.takeLent()).isEmpty();
+
+    own.searched(window(0), 1_000_000, 1_000_010, false);
+    owner.tick(NOW_MS + 100, 1);
+
+    assertThat(owner.takeLent()).isNotEmpty().allMatch(range -> range.offsets() < 100_000);
   }
 
   private LentRange sent(LentRange range) {

@@ -28,6 +28,15 @@ class BurstTrackerTest {
   }
 
   @Test
+  void aBurstOfAMinuteIsWaitedOutEvenForAVeryThinWindow() {
+    shed(0, 70_000);
+    assertThat(burst.isLongerThanUsual(70_000)).isFalse();
+
+    shed(70_000, 80_000);
+    assertThat(burst.isLongerThanUsual(80_000)).isTrue();
+  }
+
+  @Test
   void aCalmMomentBeginsTheWaitAgain() {
     shed(0, 170_000);
     burst.observe(false, 174_000);
@@ -41,6 +50,7 @@ class BurstTrackerTest {
     var requests =
         List.of(
             new RecountRequest(1, 20, Map.of(), RecountUrgency.OPEN),
+            new RecountRequest(4, 40, Map.of(), RecountUrgency.VERY_THIN),
             new RecountRequest(3, 30, Map.of(), RecountUrgency.THIN),
             new RecountRequest(2, 10, Map.of()));
 

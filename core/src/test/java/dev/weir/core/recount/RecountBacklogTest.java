@@ -4,6 +4,7 @@ import static dev.weir.core.Toy.window;
 import static dev.weir.core.recount.RecountUrgency.OPEN;
 import static dev.weir.core.recount.RecountUrgency.ORDINARY;
 import static dev.weir.core.recount.RecountUrgency.THIN;
+import static dev.weir.core.recount.RecountUrgency.VERY_THIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
@@ -45,7 +46,7 @@ class RecountBacklogTest {
 
     assertThat(backlog.next(9)).isEqualTo(order);
     assertThat(order.stream().map(backlog::urgency))
-        .containsExactly(OPEN, OPEN, THIN, THIN, THIN, THIN, ORDINARY, ORDINARY);
+        .containsExactly(OPEN, OPEN, VERY_THIN, VERY_THIN, VERY_THIN, THIN, ORDINARY, ORDINARY);
 
     byte[] thin = backlog.thinWindows().toBytes();
     backlog.settle(window(4), 40);

@@ -13,8 +13,8 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
-import dev.weir.kafka.log.BlockingBatchFetcher;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -41,15 +42,16 @@ public final class AdHocInput implements Sources.Numbering {
    * @param retainedFromMs present if records of that time may have been deleted: a later time from
    *     which none were
    * @param isHeldBack whether some lie behind an open transaction, and are left out
+   * @param atMs when the log's ends were asked for
    */
   public record Located(
-      List<OffsetStretch> stretches, OptionalLong retainedFromMs, boolean isHeldBack) {}
+      List<OffsetStretch> stretches, OptionalLong retainedFromMs, boolean isHeldBack, long atMs) {}
 
   private final KafkaSettings kafka;
   private final Admin admin;
   private final InputPartitions partitions;
   private final List<TopicPartition> all;
-  private final Set<String> stampedByProducers = new TreeSet<>();
+  private final Set<String> stampedByProducers = new ConcurrentSkipListSet<>();
   private final Set<String> compacted = new TreeSet<>();
 
   /** The admin client is used until {@link #locate} returns. */
@@ -87,7 +89,10 @@ public final class AdHocInput implements Sources.Numbering {
     return compacted;
   }
 
-  /** After {@link #locate}, this includes topics that only came to be stamped by brokers later. */
+  /**
+   * It grows when a producer's stamp is met in a topic that brokers stamp now. The range must then
+   * be located again.
+   */
   public Set<String> stampedByProducers() {
     return stampedByProducers;
   }
@@ -98,6 +103,10 @@ public final class AdHocInput implements Sources.Numbering {
 
   boolean isStampedByBrokers(int partition) {
     return !stampedByProducers.contains(all.get(partition).topic());
+  }
+
+  void noteProducersStamp(int partition) {
+    stampedByProducers.add(all.get(partition).topic());
   }
 
   @Override
@@ -115,6 +124,7 @@ public final class AdHocInput implements Sources.Numbering {
    * where it ends. Producers' do not, since one may be late or have a wrong clock.
    */
   public Located locate(long fromMs, long toMs) {
+    long atMs = System.currentTimeMillis();
     TimeSearch search = new TimeSearch(admin);
     Map<TopicPartition, Long> ends = new CurrentLogEnds(kafka, admin).of(all);
     Map<TopicPartition, Long> visible = offsets(OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
@@ -123,6 +133,8 @@ public final class AdHocInput implements Sources.Numbering {
     Map<TopicPartition, TimeSearch.Found> beyond =
         search.first(
             all.stream().filter(p -> !stampedByProducers.contains(p.topic())).toList(), toMs);
+    noteProducersStamps(beyond);
+    beyond.keySet().removeIf(partition -> stampedByProducers.contains(partition.topic()));
     Map<TopicPartition, Long> starts =
         offsets(OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED);
     List<OffsetStretch> stretches = new ArrayList<>();
@@ -145,20 +157,21 @@ public final class AdHocInput implements Sources.Numbering {
     return new Located(
         stretches,
         retainedFromMs > fromMs ? OptionalLong.of(retainedFromMs) : OptionalLong.empty(),
-        isHeldBack);
+        isHeldBack,
+        atMs);
   }
 
   /** A topic's setting says who stamps it now, and only its records say who did in the range. */
-  private void noteProducersStamps(Map<TopicPartition, TimeSearch.Found> firsts) {
+  private void noteProducersStamps(Map<TopicPartition, TimeSearch.Found> edges) {
     try (var fetcher = BlockingBatchFetcher.ofUncommitted(kafka, partitions)) {
       for (int number = 0; number < all.size(); number++) {
         String topic = all.get(number).topic();
-        TimeSearch.Found first = firsts.get(all.get(number));
-        if (first != null && isStampedByBrokers(number)) {
+        TimeSearch.Found edge = edges.get(all.get(number));
+        if (edge != null && isStampedByBrokers(number)) {
           fetcher.read(
               number,
-              first.offset(),
-              first.offset() + 1,
+              edge.offset(),
+              edge.offset() + 1,
               RoundReaders.PATIENCE,
               batch -> {
                 if (!batch.isStampedByBroker()) {

@@ -7,23 +7,21 @@ import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.adhoc.RoundSums;
 import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.job.Decoder;
+import dev.weir.engine.scan.RangeQueue;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
 import dev.weir.query.Decoders;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * Reads a plan's rounds on several threads. A round counts only once all before it do, since those
- * that are quick to read are no fair sample. One thread owns an instance.
+ * Reads a plan's rounds from a {@link RangeQueue}. A round counts only once all before it do, since
+ * those that are quick to read are no fair sample. One thread owns an instance.
  */
 public final class RoundReaders implements AutoCloseable {
 
@@ -32,8 +30,12 @@ public final class RoundReaders implements AutoCloseable {
   /** Twice the cores, since each waits for every fetch. Each also has buffers of some megabytes. */
   private static final int THREADS = Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
 
+  /** It notes the partitions in which it meets a producer's stamp, before its sums are given. */
   private record Round(
-      long number, List<OffsetStretch> blocks, CompletableFuture<RoundSums> sums) {}
+      long number,
+      List<OffsetStretch> blocks,
+      BitSet ofProducers,
+      CompletableFuture<RoundSums> sums) {}
 
   private final KafkaSettings kafka;
   private final AdHocInput input;
@@ -43,9 +45,7 @@ public final class RoundReaders implements AutoCloseable {
   private final boolean estimates;
   private final GrowingSample sample;
   private final Queue<Round> uncounted = new ArrayDeque<>();
-  private final BlockingQueue<Round> untaken = new LinkedBlockingQueue<>();
-  private final CompletableFuture<Void> failure = new CompletableFuture<>();
-  private volatile boolean isClosed;
+  private final RangeQueue<Round> untaken;
 
   /**
    * Starts to read.
@@ -67,19 +67,19 @@ public final class RoundReaders implements AutoCloseable {
     wantedRounds = Math.min(mostRounds, plan.rounds());
     var empty = new RoundSums(query, Decoders.of(query.job()));
     sample = new GrowingSample(query, plan, empty, estimates);
+    untaken = new RangeQueue<>(wantedRounds);
     deal();
-    for (int i = 0; i < Math.min(THREADS, wantedRounds); i++) {
-      Thread thread = new Thread(this::read, "query-" + i);
-      thread.setDaemon(true);
-      thread.setUncaughtExceptionHandler((its, cause) -> failure.completeExceptionally(cause));
-      thread.start();
-    }
+    untaken.start(THREADS, this::read);
   }
 
   private void deal() {
     while (uncounted.size() < 2 * THREADS && sample.rounds() + uncounted.size() < wantedRounds) {
       Round round =
-          new Round(sample.rounds() + uncounted.size(), plan.next(), new CompletableFuture<>());
+          new Round(
+              sample.rounds() + uncounted.size(),
+              plan.next(),
+              new BitSet(),
+              new CompletableFuture<>());
       uncounted.add(round);
       untaken.add(round);
     }
@@ -88,23 +88,29 @@ public final class RoundReaders implements AutoCloseable {
   private void read() {
     Decoder decoder = Decoders.of(query.job());
     try (var fetcher = new BlockingBatchFetcher(kafka, input.partitions())) {
-      while (!isClosed) {
-        Round round = untaken.poll(100, TimeUnit.MILLISECONDS);
-        if (round != null) {
-          RoundSums sums = new RoundSums(query, decoder);
-          if (estimates) {
-            sums.beginDraw(round.number());
-          }
-          for (int i = 0; i < round.blocks().size() && !isClosed; i++) {
-            OffsetStretch block = round.blocks().get(i);
-            sums.begin(block, input.isStampedByBrokers(block.partition()));
-            fetcher.read(block.partition(), block.from(), block.to(), PATIENCE, sums::add);
-          }
-          round.sums().complete(sums);
+      for (var next = untaken.take(); next.isPresent(); next = untaken.take()) {
+        Round round = next.get();
+        RoundSums sums = new RoundSums(query, decoder);
+        if (estimates) {
+          sums.beginDraw(round.number());
         }
+        for (int i = 0; i < round.blocks().size() && !untaken.isStopped(); i++) {
+          OffsetStretch block = round.blocks().get(i);
+          sums.begin(block, input.isStampedByBrokers(block.partition()));
+          fetcher.read(
+              block.partition(),
+              block.from(),
+              block.to(),
+              PATIENCE,
+              batch -> {
+                if (batch.events() > 0 && !batch.isStampedByBroker()) {
+                  round.ofProducers().set(block.partition());
+                }
+                sums.add(batch);
+              });
+        }
+        round.sums().complete(sums);
       }
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
     }
   }
 
@@ -120,11 +126,11 @@ public final class RoundReaders implements AutoCloseable {
   public void step(Duration wait) {
     CompletableFuture<RoundSums> next = uncounted.element().sums();
     if (KafkaFutures.isDoneWithin(next, wait)) {
-      uncounted.remove();
+      uncounted.remove().ofProducers().stream().forEach(input::noteProducersStamp);
       sample.add(next.join());
       deal();
-    } else if (failure.isDone()) {
-      KafkaFutures.await(failure);
+    } else {
+      untaken.throwIfFailed();
     }
   }
 
@@ -135,6 +141,6 @@ public final class RoundReaders implements AutoCloseable {
   /** Each thread ends after its current block. No round may be counted after this. */
   @Override
   public void close() {
-    isClosed = true;
+    untaken.stop();
   }
 }

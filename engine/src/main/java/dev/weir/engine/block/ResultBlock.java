@@ -26,7 +26,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param asCut then the same groups, in the same order, with what lies between the cuts
  */
 public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut) {
-  /** So that a block and its JSON rows usually compress into one batch that any broker takes. */
+  /**
+   * So that a block and its JSON rows usually compress into one batch that any broker takes. Twice
+   * as much must still fit in a record.
+   */
   private static final int MOST_BYTES = 448 << 10;
 
   private static final int MOST_ROWS = 8192;
@@ -79,13 +82,17 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
       return true;
     }
 
+    /**
+     * An extrapolated measure counts half, since its numbers have few digits and compress well.
+     * Each block costs a round trip to every replica. See journal/mergers-under-overload.md.
+     */
     private int bytesPerRow() {
-      int numbers = 0;
+      int bytes = 0;
       for (int measure = 0; measure < columns.measures(); measure++) {
-        numbers += columns.isExact(measure) ? 1 : 3;
-        numbers += columns.hasStandardErrors(measure) ? 2 : 0;
+        int ofBound = Double.BYTES * (columns.isExact(measure) ? 1 : 3);
+        bytes += columns.hasStandardErrors(measure) ? (ofBound + 2 * Double.BYTES) / 2 : ofBound;
       }
-      return Double.BYTES * numbers;
+      return bytes;
     }
   }
 

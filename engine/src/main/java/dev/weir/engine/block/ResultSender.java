@@ -90,9 +90,14 @@ public final class ResultSender {
     if (followsLargeBlock) {
       out.endBatch();
     }
-    followsLargeBlock = layout.hasBlocks() && value.length >= LARGE_BLOCK_BYTES;
-    return sendRows(
-        BlockDecoder.decode(ArrowTable.parse(ByteBuffer.wrap(value))), value, part.headers());
+    ResultBlock block = BlockDecoder.decode(ArrowTable.parse(ByteBuffer.wrap(value)));
+    Future<RecordMetadata> first = sendRows(block, value, part.headers());
+    // The last rows of one that overflowed its batch are not worth a round trip of their own.
+    followsLargeBlock =
+        layout.hasBlocks()
+            && value.length >= LARGE_BLOCK_BYTES
+            && out.recordsInOpenBatch() >= block.size();
+    return first;
   }
 
   private Future<RecordMetadata> sendRows(

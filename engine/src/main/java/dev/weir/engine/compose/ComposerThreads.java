@@ -5,6 +5,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.recount.RecountThreads;
@@ -38,6 +39,9 @@ public final class ComposerThreads implements AutoCloseable {
   private WorkerThread ofResults;
   private WorkerThread ofRecounts;
 
+  /** The last version that was found to fit. Finding that out takes milliseconds. */
+  private JobManifest fitsHeap;
+
   private boolean hasWarned;
 
   public ComposerThreads(
@@ -66,7 +70,10 @@ public final class ComposerThreads implements AutoCloseable {
     }
     boolean recounts = composing.stream().anyMatch(job -> job.recounts() != Job.Recounts.OFF);
     long heapBytes = Runtime.getRuntime().maxMemory();
-    requireHeap(history.job(history.latest()), "this node", heapBytes, context.heap().serves());
+    if (!history.latest().equals(fitsHeap)) {
+      requireHeap(history.job(history.latest()), "this node", heapBytes, context.heap().serves());
+      fitsHeap = history.latest();
+    }
     if (heapBytes < neededBytes(recounts)) {
       // It must still run, or going back to a version that it can run would not bring it back.
       recounts = false;

@@ -1,6 +1,6 @@
 package dev.weir.engine.compose;
 
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.kafka.TopicNames;
 import org.apache.kafka.common.TopicPartition;
 
@@ -37,6 +37,6 @@ record ComposerTopics(TopicNames names, int shards, boolean ofRecounts) {
   }
 
   String transactionalId(int format) {
-    return TransactionalId.nameOfComposers(names, format, ofRecounts);
+    return WriterIds.nameOfComposers(names, format, ofRecounts);
   }
 }

@@ -126,7 +126,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       TransactionalId earlier = id;
       closeWriter();
       openWriter(name);
-      id.succeed(earlier);
+      id.succeed(List.of(earlier));
       earlier.endLastTransactionSoon();
     }
   }

@@ -1,7 +1,7 @@
 package dev.weir.engine.group;
 
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.group.WorkPlacement.Member;
+import dev.weir.engine.status.NodeStatus;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.weir.engine.group;
 
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.group.WorkPlacement.Member;
 import dev.weir.engine.group.WorkPlacement.Share;
+import dev.weir.engine.status.NodeStatus;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

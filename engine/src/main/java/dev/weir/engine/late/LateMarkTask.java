@@ -7,8 +7,8 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.follow.TopicTailer;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.follow.BatchFollower;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,7 +54,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
 
   /** Null after a failure, and when the shards that it merges have changed. */
-  private TopicTailer log;
+  private BatchFollower log;
 
   private final Admin admin;
 
@@ -107,7 +107,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private boolean catchUp(TopicPartition partition, int shards) {
     try {
       if (log == null) {
-        log = new TopicTailer(context.kafka(), partition.topic(), new long[shards], this::take);
+        log = new BatchFollower(context.kafka(), partition.topic(), new long[shards], this::take);
       }
 
       long end = log.end(partition.partition(), IsolationLevel.READ_UNCOMMITTED, ANSWER_TIME);

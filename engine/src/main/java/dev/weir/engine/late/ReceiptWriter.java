@@ -14,7 +14,7 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.Transactions;
-import dev.weir.kafka.log.ReadableEndProbe;
+import dev.weir.kafka.probe.ReadableEndProbe;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
 import java.util.List;

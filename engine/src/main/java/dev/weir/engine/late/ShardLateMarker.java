@@ -4,12 +4,12 @@ import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.UnmarkedResults.Unmarked;
 import dev.weir.engine.transaction.FencedWriter;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.follow.TopicTailer;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.follow.BatchFollower;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +51,7 @@ final class ShardLateMarker {
     this.partition = partition;
     position = fromOffset;
     var id =
-        TransactionalId.ofLateMarkers(
+        WriterIds.ofLateMarkers(
             context.kafka(), context.admin(), context.topics(), partition.partition());
     writer = new FencedWriter(context.kafka().patient(), id, () -> WriterTimeouts.OF_RESULTS);
   }
@@ -62,7 +62,7 @@ final class ShardLateMarker {
    * @param isFirst whether this node publishes the shard, and so is the first in line to mark
    * @param readableEnd asks how far consumers of committed records can read
    */
-  void catchUp(TopicTailer log, long end, boolean isFirst, LongSupplier readableEnd) {
+  void catchUp(BatchFollower log, long end, boolean isFirst, LongSupplier readableEnd) {
     readTo(log, end);
     long nowMs = context.clock().nowMs();
     openSinceMs = results.hasOpenMarks() ? Math.min(openSinceMs, nowMs) : Long.MAX_VALUE;
@@ -93,7 +93,7 @@ final class ShardLateMarker {
     }
   }
 
-  private void mark(List<Unmarked> overdue, TopicTailer log) {
+  private void mark(List<Unmarked> overdue, BatchFollower log) {
     if (overdue.isEmpty()) {
       return;
     }
@@ -121,7 +121,7 @@ final class ShardLateMarker {
         RecordKind.LATE.mark(record, result.offset()), result.jobVersion());
   }
 
-  private void readTo(TopicTailer log, long end) {
+  private void readTo(BatchFollower log, long end) {
     position = log.read(partition.partition(), position, end, PATIENCE);
   }
 

@@ -4,7 +4,7 @@ import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.engine.result.LateMark;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

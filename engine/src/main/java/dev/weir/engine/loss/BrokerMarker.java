@@ -6,7 +6,7 @@ import dev.weir.core.loss.BrokerMarks;
 import dev.weir.core.loss.BrokerMarks.Mark;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.BrokerClient.Leader;
-import dev.weir.kafka.log.FetchSessions;
+import dev.weir.kafka.probe.FetchSessions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

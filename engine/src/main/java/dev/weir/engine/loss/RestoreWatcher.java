@@ -9,6 +9,7 @@ import dev.weir.engine.ProvenEnd;
 import dev.weir.engine.WorkerThread;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -30,7 +31,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreWatcher.class);
 
   private static final long EVERY_MS = 1000;
-  private static final long GLANCE_MS = 50;
+  private static final long LEAST_REST_MS = 50;
   private static final int ANSWER_MS = 5000;
 
   private final NodeContext context;
@@ -40,6 +41,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private boolean isRestored;
   private volatile long checkedNs = System.nanoTime();
   private volatile boolean isAwaited;
+  private volatile Thread thread;
 
   public RestoreWatcher(NodeContext context) {
     this.context = context;
@@ -49,12 +51,17 @@ public final class RestoreWatcher implements WorkerThread.Task {
   /** Whether Kafka had not gone back by a time. If that is not known yet, it soon finds out. */
   boolean hasCheckedSince(long timeNs) {
     boolean hasChecked = checkedNs - timeNs >= 0;
+    boolean isNews = !hasChecked && !isAwaited;
     isAwaited = !hasChecked;
+    if (isNews) {
+      LockSupport.unpark(thread);
+    }
     return hasChecked;
   }
 
   @Override
   public void step() {
+    thread = Thread.currentThread();
     long askedNs = System.nanoTime();
     try {
       isRestored = isRestored || hasGoneBack();
@@ -75,11 +82,10 @@ public final class RestoreWatcher implements WorkerThread.Task {
       LOG.warn("Cannot tell whether Kafka has been restored: {}", e.toString());
       WorkerThread.rest(ANSWER_MS);
     }
-    long restedMs = 0;
-    do {
-      WorkerThread.rest(GLANCE_MS);
-      restedMs += GLANCE_MS;
-    } while (restedMs < EVERY_MS && !isAwaited);
+    WorkerThread.rest(LEAST_REST_MS);
+    if (!isAwaited) {
+      WorkerThread.rest(EVERY_MS - LEAST_REST_MS);
+    }
   }
 
   private boolean hasGoneBack() {

@@ -6,19 +6,34 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Lets only as many of a node's shards close a long window at once as it has cores. The last ends
- * no later, and a consumer can read the first while the others are written. For any thread.
+ * Lets only about as many of a node's shards close a long window at once as it has cores. The last
+ * ends no later, and a consumer can read the first while the others are written. For any thread.
  */
 final class ClosingTurns {
 
-  private final Semaphore turns;
+  private final Turns turns;
+  private final int cores;
+  private int atOnce;
   private final Set<Thread> holders = ConcurrentHashMap.newKeySet();
   private final long longestWaitMs;
 
   /** A shard goes ahead after the longest wait, since the others may be waiting for a broker. */
   ClosingTurns(int cores, long longestWaitMs) {
-    turns = new Semaphore(cores, true);
+    turns = new Turns(cores);
+    this.cores = atOnce = cores;
     this.longestWaitMs = longestWaitMs;
+  }
+
+  /**
+   * Tells it how many shards the node leads. It makes the rounds equal, since with four of six at
+   * once, two cores would be idle in the second round.
+   */
+  synchronized void shareAmong(int shards) {
+    int rounds = Math.max(1, shards / cores);
+    int wanted = Math.max(cores, (shards + rounds - 1) / rounds);
+    turns.release(Math.max(0, wanted - atOnce));
+    turns.withdraw(Math.max(0, atOnce - wanted));
+    atOnce = wanted;
   }
 
   void run(Runnable closing) {
@@ -43,6 +58,18 @@ final class ClosingTurns {
     } catch (InterruptedException stopping) {
       Thread.currentThread().interrupt();
       return false;
+    }
+  }
+
+  private static final class Turns extends Semaphore {
+    private static final long serialVersionUID = 1;
+
+    Turns(int permits) {
+      super(permits, true);
+    }
+
+    void withdraw(int permits) {
+      reducePermits(permits);
     }
   }
 }

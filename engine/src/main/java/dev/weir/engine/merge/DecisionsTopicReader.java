@@ -3,6 +3,7 @@ package dev.weir.engine.merge;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.SamplingRecord;
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
@@ -69,9 +70,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
 
   /** Runs a lookup for a caller that must not wait on this topic. */
   public static void inOwnThread(Runnable lookup) {
-    Thread thread = new Thread(lookup, "decision-lookup");
-    thread.setDaemon(true);
-    thread.start();
+    new DaemonThreads("decision-lookup").execute(lookup);
   }
 
   /** How many decisions the mergers have made about each window. It keeps none of them. */

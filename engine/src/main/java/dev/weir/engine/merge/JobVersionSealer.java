@@ -8,6 +8,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -57,8 +58,7 @@ public final class JobVersionSealer {
     topics = new TopicNames(job.namespace(), version.jobVersion());
     publishers =
         IntStream.range(0, version.shards())
-            .mapToObj(
-                shard -> TransactionalId.ofMergers(kafka, admin, topics, version.format(), shard))
+            .mapToObj(shard -> WriterIds.ofMergers(kafka, admin, topics, version.format(), shard))
             .map(TransactionalId::current)
             .toList();
     readings = IntStream.range(0, version.shards()).mapToObj(this::read).toList();

@@ -23,6 +23,7 @@ import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -31,7 +32,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.log.KafkaInternalRules;
-import dev.weir.kafka.log.PartitionCountProbe;
+import dev.weir.kafka.probe.PartitionCountProbe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -125,10 +126,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     ownAdmin = context.ownAdminIfFar();
     Admin admin = ownAdmin.orElse(context.admin());
     changersId =
-        TransactionalId.ofChangers(
-            context.kafka(), admin, context.topics(), context.manifest().shards());
+        WriterIds.ofChangers(context.kafka(), admin, context.topics(), context.manifest().shards());
     id =
-        TransactionalId.ofMergers(
+        WriterIds.ofMergers(
                 context.kafka(), admin, context.topics(), context.history().get().versions(), shard)
             .after(changersId);
     writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS);
@@ -355,6 +355,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
                   ? Optional.of(PaneMessage.of(context.manifest().firstWindowMs(), marked))
                   : Optional.empty());
     }
+  }
+
+  @Override
+  public void rehearse(Result result, MergeDecision decision) {
+    ResultParts.rehearse(context.compiled().job(), context.manifest(), result, decision.late());
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.failover.ReplicaState;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.ShardAdvice;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.WindowCloseReport;
@@ -22,32 +24,39 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   private static final Logger LOG = LoggerFactory.getLogger(MergerReplicaTask.class);
 
   private static final long REST_AFTER_FAILURE_MS = 10;
+  private static final int LATE_BEFORE_ADVICE = 3;
 
   private final int shard;
+  private final Job job;
   private final long windowMs;
   private final KafkaShardLog log;
   private final MergerMetrics metrics;
   private final MergerReplica replica;
   private final RepeatedFailure failures;
   private final WindowCloseTimeRecorder closeTimes;
+  private final Runnable leadChanged;
 
   /** When it first entered each state since its last claim or result. */
   private final Map<ReplicaState, Long> enteredMs = new EnumMap<>(ReplicaState.class);
 
   private long changedMs;
   private long warnedMs;
+  private int lateInARow;
 
   MergerReplicaTask(
       MergerReplica.Setup setup,
       List<String> replicas,
       KafkaShardLog log,
       MergerMetrics metrics,
-      WindowCloseTimeRecorder closeTimes) {
+      WindowCloseTimeRecorder closeTimes,
+      Runnable leadChanged) {
+    this.leadChanged = leadChanged;
     this.closeTimes = closeTimes;
     this.log = log;
     this.metrics = metrics;
     shard = setup.settings().shard();
-    windowMs = setup.compiled().job().windowLengthMs();
+    job = setup.compiled().job();
+    windowMs = job.windowLengthMs();
     changedMs = log.nowMs();
     failures = new RepeatedFailure("Shard " + shard + " cannot be published from here");
     replica = new MergerReplica(setup, replicas, log, this);
@@ -78,6 +87,9 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   public void changed(ReplicaState from, ReplicaState to) {
     long tookMs = log.nowMs() - changedMs;
     changedMs += tookMs;
+    if (from.leads() != to.leads()) {
+      leadChanged.run();
+    }
     if (to == ReplicaState.CLAIMING) {
       enteredMs.clear();
     }
@@ -104,6 +116,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
     long endMs = result.windowMs() + windowMs;
     long delayMs = log.nowMs() - endMs;
     metrics.published(result, decision, delayMs);
+    adviseOnShards(result, decision);
     long claimMs = enteredMs.getOrDefault(ReplicaState.CLAIMING, 0L) - endMs;
     closeTimes.committed(
         endMs,
@@ -117,11 +130,28 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
     enteredMs.clear();
   }
 
+  private void adviseOnShards(Result result, MergeDecision decision) {
+    lateInARow = decision.late().contains(true) ? lateInARow + 1 : 0;
+    if (lateInARow == LATE_BEFORE_ADVICE) {
+      long rows = result.answers().stream().mapToLong(answer -> answer.rows().size()).sum();
+      ShardAdvice.forLateWindow(rows * job.shardsOr(1), job.shardsOr(1), job.deadlineMs())
+          .ifPresent(advice -> LOG.warn("Shard {} keeps being late. {}", shard, advice));
+    }
+  }
+
   @Override
   public void publishedAfterAll(Result result, MergeDecision decision) {
     if (!log.isLeadIn(result.windowMs())) {
       metrics.published(result, decision, log.nowMs() - result.windowMs() - windowMs);
     }
+  }
+
+  @Override
+  public void overloaded() {
+    LOG.warn(
+        "Shard {} lacks the CPU for its partials, so some are left out and results are flagged"
+            + " missing_input. Give the mergers more cores, or raise `shards:` in the job file",
+        shard);
   }
 
   @Override

@@ -95,13 +95,19 @@ public final class MergerReplicas implements AutoCloseable {
             startedMs,
             ThreadLocalRandom.current().nextLong());
     var log = new KafkaShardLog(context, shard, edges(), losses(), transactions(), turns);
-    var task = new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes());
+    var task =
+        new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes(), this::shareTurns);
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
         task.replica(),
         List.of(
             context.start("shard-" + shard, task),
             context.start("heartbeat-" + shard, heartbeats)));
+  }
+
+  private void shareTurns() {
+    turns.shareAmong(
+        (int) running.values().stream().filter(each -> each.replica().state().leads()).count());
   }
 
   private WindowOffsetLookups edges() {
@@ -173,6 +179,12 @@ public final class MergerReplicas implements AutoCloseable {
   /** Whether it publishes any shard. This never blocks, so a reader thread may ask. */
   public boolean isPublishing() {
     return running.values().stream().anyMatch(each -> each.replica().state().leads());
+  }
+
+  /** As {@link MergerReplica#isInLongClose}, of any shard. This never blocks. */
+  public boolean isInLongClose() {
+    long nowMs = context.clock().nowMs();
+    return running.values().stream().anyMatch(each -> each.replica().isInLongClose(nowMs));
   }
 
   /** As {@link MergerReplica#watchesLeaderUntilMs}, of the first shard. This never blocks. */

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.kafka.DaemonThreads;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,7 +26,7 @@ final class PlanSender implements AutoCloseable {
           0,
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(1),
-          PlanSender::daemon,
+          new DaemonThreads("weir-plan-sender"),
           new ThreadPoolExecutor.DiscardPolicy());
   private volatile byte[] latest;
 
@@ -51,12 +52,6 @@ final class PlanSender implements AutoCloseable {
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("A plan is lost, which costs only accuracy", e);
     }
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "weir-plan-sender");
-    thread.setDaemon(true);
-    return thread;
   }
 
   /** The last plan may still go, since it tells readers that a version has ended. */

@@ -19,7 +19,7 @@ final class QuietCollector implements WorkerThread.Task {
 
   private static final long LEAST_GARBAGE_BYTES = 256L << 20;
 
-  /** A heap that takes longer is left to the JVM, since the node could be taken for dead. */
+  /** After a longer pause, collections are made rare, since the node could be taken for dead. */
   private static final long LONGEST_PAUSE_MS = 700;
 
   /** What it needs of the JVM. */
@@ -36,7 +36,7 @@ final class QuietCollector implements WorkerThread.Task {
   private final DeadlineSchedule schedule;
   private final LongSupplier clock;
   private long lookedInWindowMs;
-  private long tooMuchLiveBytes = Long.MAX_VALUE;
+  private boolean lastWasSlow;
 
   QuietCollector(Heap heap, DeadlineSchedule schedule, LongSupplier clock) {
     this.heap = heap;
@@ -69,12 +69,10 @@ final class QuietCollector implements WorkerThread.Task {
     }
     lookedInWindowMs = windowMs;
     long live = heap.liveBytes();
-    if (live < tooMuchLiveBytes
-        && heap.usedBytes() - live > Math.max(LEAST_GARBAGE_BYTES, live / 2)) {
+    long toleratedBytes = Math.max(LEAST_GARBAGE_BYTES, lastWasSlow ? 3 * live : live / 2);
+    if (heap.usedBytes() - live > toleratedBytes) {
       heap.collect();
-      if (clock.getAsLong() - nowMs > LONGEST_PAUSE_MS) {
-        tooMuchLiveBytes = Math.max(4 * LEAST_GARBAGE_BYTES, heap.liveBytes());
-      }
+      lastWasSlow = clock.getAsLong() - nowMs > LONGEST_PAUSE_MS;
     }
   }
 

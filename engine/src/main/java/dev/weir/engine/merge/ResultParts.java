@@ -14,10 +14,13 @@ import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.signed.SignedSumAnswer;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.block.JsonRecordBuilder;
 import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.block.RowJson;
+import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -29,6 +32,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Turns a result into the parts that a {@link ResultSender} publishes: for each query, its rows as
@@ -108,6 +112,17 @@ public final class ResultParts {
       records.addAll(of(job, shards, result, result.answers().get(query), late.get(query)));
     }
     return records;
+  }
+
+  /** Writes a result as a publisher would, but to nowhere, so that the code is compiled. */
+  public static void rehearse(Job job, JobManifest manifest, Result result, List<Boolean> late) {
+    var layout = ResultLayout.of(job, manifest.format());
+    var sender =
+        new ResultSender(new ReadyBatchWriter(layout.codec(), List.of(), batch -> {}), layout);
+    for (byte[] part : of(job, manifest.shards(), result, late)) {
+      var unused = sender.send(new ProducerRecord<>("nowhere", part));
+    }
+    sender.finish();
   }
 
   private static List<byte[]> of(

@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaFutures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ final class BackgroundCheck {
    */
   boolean hasPassed() {
     if (attempt == null) {
-      attempt = CompletableFuture.runAsync(check, BackgroundCheck::startThread);
+      attempt = CompletableFuture.runAsync(check, new DaemonThreads("weir-check"));
       KafkaFutures.await(
           attempt
               .exceptionally(reportedBelow -> null)
@@ -36,11 +37,5 @@ final class BackgroundCheck {
     attempt = null;
     KafkaFutures.await(ended);
     return true;
-  }
-
-  private static void startThread(Runnable task) {
-    Thread thread = new Thread(task, "weir-check");
-    thread.setDaemon(true);
-    thread.start();
   }
 }

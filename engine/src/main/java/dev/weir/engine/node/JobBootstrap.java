@@ -1,7 +1,6 @@
 package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
-import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.ComposedQuery;
@@ -9,7 +8,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
-import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
@@ -28,11 +26,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.InvalidRecordException;
@@ -223,47 +221,30 @@ final class JobBootstrap {
                   + " does not end in '.v' and a number.")
               .formatted(owner.get(), job.namespace()));
     }
-    List<String> taken = existing.isPresent() ? List.of() : persist(this::topicsOfOthers);
-    if (!taken.isEmpty()) {
-      throw new SetupException(
-          ("The job would take over %s, to which something other than Weir has written. Give it"
-                  + " another `namespace:`.")
-              .formatted(String.join(", ", taken)));
+    if (existing.isEmpty()) {
+      List<String> taken = persist(this::topicsOfOthers);
+      if (!taken.isEmpty() && history().isEmpty()) { // Another node may just have begun.
+        throw ForeignTopics.refusal(taken);
+      }
     }
   }
 
-  /**
-   * The topics that have a new job's names, but are in use by another program. Nodes write to a
-   * topic only once its brokers stamp it, and one that an operator made for them is empty.
-   */
   private List<String> topicsOfOthers() {
-    Set<String> present = await(admin.listTopics().names());
-    if (present.contains(topics.job())) {
-      return List.of();
-    }
     List<String> cut = InputTopicFacts.namesByArrival(inputs);
     List<TopicSpec> specs = new ArrayList<>(TopicSpec.unsharded(topics, byArrival));
     specs.addAll(JobTopicMaintainer.specsOf(topics, job, 1, cut::contains));
-    return specs.stream()
-        .map(TopicSpec::name)
-        .distinct()
-        .filter(topic -> present.contains(topic) && isWrittenWithProducersStamps(topic))
-        .toList();
+    Set<String> present = new TreeSet<>(await(admin.listTopics().names()));
+    present.retainAll(specs.stream().map(TopicSpec::name).toList());
+    if (present.contains(topics.job()) && hasOnePartition(topics.job())) {
+      // Junk beside manifests is passed over, and a node reads the time before it proposes one.
+      present.removeAll(Set.of(topics.job(), topics.clock(), topics.status()));
+    }
+    return new ForeignTopics(kafka, admin).among(present);
   }
 
-  private boolean isWrittenWithProducersStamps(String topic) {
-    Map<TopicPartition, OffsetSpec> ends =
-        await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
-            .partitions()
-            .stream()
-            .collect(
-                toMap(
-                    each -> new TopicPartition(topic, each.partition()),
-                    any -> OffsetSpec.latest()));
-    return await(admin.listOffsets(ends).all()).values().stream().anyMatch(end -> end.offset() > 0)
-        && InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
-            .filter(config -> !InputSettingsWatcher.isStampedByBrokers(config))
-            .isPresent();
+  private boolean hasOnePartition(String topic) {
+    var description = await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
+    return description.partitions().size() == 1;
   }
 
   /** The topics that are needed to agree a manifest. */

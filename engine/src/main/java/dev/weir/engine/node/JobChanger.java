@@ -10,16 +10,17 @@ import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.engine.transaction.FencedWriter;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -229,24 +232,19 @@ public final class JobChanger {
     requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(history, nextJob, last.firstWindowMs() + 1);
-    createTopics(
+    JobManifest likely =
         withNewSources(
-            raised.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), history, nextJob),
-        nextJob);
-    var id =
-        TransactionalId.ofChangers(
-            kafka, admin, topics.ofVersion(last.jobVersion()), last.shards());
+            raised.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), history, nextJob);
+    requireNoForeignTopics(history, likely, nextJob);
+    createTopics(likely, nextJob);
+    var id = WriterIds.ofChangers(kafka, admin, topics.ofVersion(last.jobVersion()), last.shards());
     id.prepareToFence(); // It may be slow, and the quiet moment is short.
     awaitQuietMoment(job);
     // Looking first spares a rival that is just committing from being fenced.
-    if (!history().latest().equals(last)) {
-      throw new TimeoutException("Another change came first.");
-    }
+    requireNoChangeAfter(last);
     try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_CHANGES)) {
       writer.claim();
-      if (!history().latest().equals(last)) {
-        throw new TimeoutException("Another change came first.");
-      }
+      requireNoChangeAfter(last);
 
       JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job);
       long fromMs = boundaryMs(history, nextJob, seal.publishedUntilMs() + 1);
@@ -313,6 +311,34 @@ public final class JobChanger {
                   + " that namespace. Move that job to a new one, and delete its topics.")
               .formatted(namespace));
     }
+  }
+
+  private void requireNoForeignTopics(JobHistory history, JobManifest next, Job job) {
+    Set<String> added = new TreeSet<>(topicsOf(next, job));
+    history
+        .versions()
+        .forEach(each -> topicsOf(each, history.outline(each)).forEach(added::remove));
+    // No other program would choose the hash in such a name.
+    added.removeIf(topic -> topic.startsWith(topics.table("")));
+    added.retainAll(await(admin.listTopics().names()));
+    List<String> taken = new ForeignTopics(kafka, admin).among(added);
+    if (!taken.isEmpty()) {
+      requireNoChangeAfter(history.latest());
+      throw ForeignTopics.refusal(taken);
+    }
+  }
+
+  private void requireNoChangeAfter(JobManifest last) {
+    if (!history().latest().equals(last)) {
+      throw new TimeoutException("Another change came first.");
+    }
+  }
+
+  private List<String> topicsOf(JobManifest version, Job job) {
+    TopicNames its = topics.ofVersion(version.jobVersion());
+    return JobTopicMaintainer.specsOf(its, job, version.shards(), version::isByArrival).stream()
+        .map(TopicSpec::name)
+        .toList();
   }
 
   private void createTopics(JobManifest next, Job job) {

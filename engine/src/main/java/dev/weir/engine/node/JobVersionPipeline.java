@@ -1,6 +1,7 @@
 package dev.weir.engine.node;
 
 import dev.weir.core.job.Encoding;
+import dev.weir.core.read.Reader;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
@@ -72,7 +73,12 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
       startRescue(offer);
     }
     capacity =
-        new DecodeCapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
+        new DecodeCapacityProbe(
+            context,
+            cpu,
+            readerThreads::partitions,
+            warmUp::isQuietMoment,
+            () -> readerThreads.stats().stream().mapToLong(Reader.Stats::events).sum());
     closers.push(context.start("capacity", capacity)::abandon);
   }
 

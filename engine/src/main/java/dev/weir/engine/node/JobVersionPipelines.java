@@ -14,7 +14,7 @@ import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ShardLedgers;
 import dev.weir.engine.recount.RecountThreads;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -249,7 +249,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
    */
   private static void completeLastCommits(NodeContext context) {
     for (int shard = 0; shard < context.manifest().shards(); shard++) {
-      TransactionalId.ofMergers(
+      WriterIds.ofMergers(
               context.kafka(),
               context.admin(),
               context.topics(),

@@ -1,8 +1,8 @@
 package dev.weir.engine.node;
 
-import dev.weir.engine.NodeNote;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.status.NodeNote;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import java.nio.charset.StandardCharsets;

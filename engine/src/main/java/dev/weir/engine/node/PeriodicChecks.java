@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.RepeatedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,18 +20,13 @@ final class PeriodicChecks implements AutoCloseable {
   private static final Duration LONGEST_RUN = Duration.ofMinutes(3);
 
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(PeriodicChecks::thread);
-  private final ExecutorService runners = Executors.newCachedThreadPool(PeriodicChecks::thread);
+      Executors.newSingleThreadScheduledExecutor(new DaemonThreads("weir-checks"));
+  private final ExecutorService runners =
+      Executors.newCachedThreadPool(new DaemonThreads("weir-checks"));
   private final CompletableFuture<Void> failure;
 
   PeriodicChecks(CompletableFuture<Void> failure) {
     this.failure = failure;
-  }
-
-  private static Thread thread(Runnable task) {
-    Thread thread = new Thread(task, "weir-checks");
-    thread.setDaemon(true);
-    return thread;
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.weir.engine.node;
 
-import dev.weir.engine.NodeNote;
-import dev.weir.engine.NodeStatus;
+import dev.weir.engine.status.NodeNote;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;

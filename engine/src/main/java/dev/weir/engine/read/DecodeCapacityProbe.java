@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -33,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * Measures how many events a second a node could decode in full, which is the figure to size a
  * cluster by. Dividing live CPU by live events will not do: a lightly loaded reader spends most of
  * its CPU on polling and small fetches, so that ratio follows the load. Instead, about once a
- * minute, this fetches the last few thousand events again in bulk, as a busy reader would, and
- * times their decoding. See journal/capacity-figure.md.
+ * minute while events come, this fetches the last few thousand events again in bulk, as a busy
+ * reader would, and times their decoding. See journal/capacity-figure.md.
  */
 public final class DecodeCapacityProbe implements WorkerThread.Task {
 
@@ -73,22 +74,26 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   private final ReaderCpuBudget cpu;
   private final Supplier<Collection<Integer>> partitions;
   private final BooleanSupplier isQuietMoment;
+  private final LongSupplier eventsRead;
   private final Deque<Double> measuredNs = new ArrayDeque<>();
 
   private volatile double nsPerEvent = Double.POSITIVE_INFINITY;
   private InputConnection input;
   private int turn;
+  private long measuredAtEvents = -1;
   private long restMs = FIRST_REST_MS;
 
   public DecodeCapacityProbe(
       NodeContext context,
       ReaderCpuBudget cpu,
       Supplier<Collection<Integer>> partitions,
-      BooleanSupplier isQuietMoment) {
+      BooleanSupplier isQuietMoment,
+      LongSupplier eventsRead) {
     this.context = context;
     this.cpu = cpu;
     this.partitions = partitions;
     this.isQuietMoment = isQuietMoment;
+    this.eventsRead = eventsRead;
   }
 
   /** It is 0 until there have been enough events to time. For any thread. */
@@ -101,12 +106,18 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   public void step() {
     List<Integer> held = List.copyOf(partitions.get());
     boolean isBusy = cpu.idleCores() < LEAST_IDLE_SHARE * cpu.cpus();
-    if (held.isEmpty() || !isQuietMoment.getAsBoolean() || (isBusy && !measuredNs.isEmpty())) {
+    long events = eventsRead.getAsLong();
+    boolean isSettled = restMs == EVERY_MS && events == measuredAtEvents;
+    if (held.isEmpty()
+        || isSettled
+        || !isQuietMoment.getAsBoolean()
+        || (isBusy && !measuredNs.isEmpty())) {
       WorkerThread.rest(LOOK_MS);
       return;
     }
     try {
       measure(held);
+      measuredAtEvents = events;
     } catch (KafkaException e) {
       LOG.debug("Capacity was not measured this time: {}", e.toString());
     }

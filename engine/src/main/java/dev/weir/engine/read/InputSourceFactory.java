@@ -1,12 +1,12 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.job.Job;
-import dev.weir.engine.AcknowledgementClock;
-import dev.weir.engine.BrokerClock;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.arrival.ArrivalWindowInput;
+import dev.weir.engine.clock.AcknowledgementClock;
+import dev.weir.engine.clock.BrokerClock;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;

@@ -57,6 +57,12 @@ final class ReaderCpuMeterAndThrottle {
   private long settledNs;
   private long settledCpuNs;
 
+  /**
+   * When its present stint of work began. A sleep is no part of a stint, or it would sleep after
+   * every batch and scan the next on cold caches ({@code journal/small-node-cpu.md}).
+   */
+  private long stintStartNs;
+
   /** The time that recent work takes at a limited share of a core, and that has yet to pass. */
   private double owedNs;
 
@@ -67,7 +73,7 @@ final class ReaderCpuMeterAndThrottle {
   ReaderCpuMeterAndThrottle(ReaderCpuBudget cpu, ThreadTime time) {
     this.cpu = cpu;
     this.time = time;
-    lapStartNs = settledNs = time.nowNs();
+    lapStartNs = settledNs = stintStartNs = time.nowNs();
   }
 
   /** Runs something that waits for the network. The CPU time that it takes counts as work. */
@@ -86,10 +92,10 @@ final class ReaderCpuMeterAndThrottle {
    */
   void throttle(int readerThreads) {
     double cores = cores(readerThreads);
-    long elapsedNs = time.nowNs() - settledNs;
-    if ((double) elapsedNs < cores * LONGEST_SLEEP_NS) {
+    if ((double) (time.nowNs() - stintStartNs) < cores * LONGEST_SLEEP_NS) {
       return;
     }
+    long elapsedNs = time.nowNs() - settledNs;
     long spentNs = time.cpuNs() - settledCpuNs;
     settledNs += elapsedNs;
     settledCpuNs += spentNs;
@@ -101,6 +107,7 @@ final class ReaderCpuMeterAndThrottle {
     if (creditNs < 0) {
       time.sleep((long) (-creditNs / cores / 1e6));
     }
+    stintStartNs = time.nowNs();
   }
 
   private double cores(int readerThreads) {

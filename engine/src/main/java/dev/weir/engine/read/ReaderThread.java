@@ -234,8 +234,8 @@ final class ReaderThread implements WorkerThread.Task {
 
   /** Asks the brokers whatever is due, and says when there will next be something to do. */
   private long ask(long nowMs) {
-    long nextTickMs = tickedMs + Reader.TICK_MS;
-    return outbox.isFull() ? nextTickMs : Math.min(nextTickMs, feed.ask(nowMs));
+    long dueMs = outbox.isFull() ? Long.MAX_VALUE : feed.ask(nowMs);
+    return Math.min(dueMs, tickedMs + feed.tickMs());
   }
 
   private static void warnOfLoss(int partition, long from, long to, InputFeed.Loss why) {

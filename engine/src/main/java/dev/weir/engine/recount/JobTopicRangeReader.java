@@ -20,7 +20,7 @@ import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.log.PartitionCountProbe;
+import dev.weir.kafka.probe.PartitionCountProbe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,7 +48,7 @@ import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
-final class JobTopicRangeReader implements AutoCloseable {
+public final class JobTopicRangeReader implements AutoCloseable {
 
   /** A decision is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 15_000;
@@ -59,12 +59,12 @@ final class JobTopicRangeReader implements AutoCloseable {
   private final Admin admin;
   private final long sources;
 
-  JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
+  public JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
     this(kafka, admin, Sources.ALL);
   }
 
   /** One to which only a set of the job's sources matter. */
-  JobTopicRangeReader(KafkaSettings kafka, Admin admin, long sources) {
+  public JobTopicRangeReader(KafkaSettings kafka, Admin admin, long sources) {
     this.sources = sources;
     this.kafka = kafka;
     this.admin = admin;
@@ -98,7 +98,7 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** What the mergers' decisions say about one window. */
-  PublishedOffsetRanges extents(JobHistory history, long windowMs) {
+  public PublishedOffsetRanges extents(JobHistory history, long windowMs) {
     return extents(history, windowMs, windowMs + history.jobAt(windowMs).windowLengthMs());
   }
 
@@ -122,7 +122,7 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
-  PublishedOffsetRanges extents(JobHistory history, long fromMs, long toMs) {
+  public PublishedOffsetRanges extents(JobHistory history, long fromMs, long toMs) {
     JobManifest manifest = history.at(fromMs);
     Job job = history.job(manifest);
     long previousMs = history.windowBefore(fromMs);
@@ -150,7 +150,7 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Hands over the last few decisions of shard 0, however long ago they were made. */
-  void lastDecisions(JobHistory history, Consumer<MergeDecision> receiver) {
+  public void lastDecisions(JobHistory history, Consumer<MergeDecision> receiver) {
     Job job = history.job(history.latest());
     var decisions = new TopicPartition(new TopicNames(job.namespace()).decisions(), 0);
     var last = admin.listOffsets(Map.of(decisions, OffsetSpec.maxTimestamp()));
@@ -191,7 +191,7 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Shard 0's results, for those of some windows that have one. */
-  NavigableMap<Long, PublishedWindowSummary> results(
+  public NavigableMap<Long, PublishedWindowSummary> results(
       JobHistory history, NavigableSet<Long> windowsMs) {
     return summaries(TopicNames::results, 0, history, windowsMs);
   }
@@ -202,7 +202,7 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** One shard's results or recounts, for those of some windows that have one. */
-  NavigableMap<Long, PublishedWindowSummary> summaries(
+  public NavigableMap<Long, PublishedWindowSummary> summaries(
       Function<TopicNames, String> topic,
       int shard,
       JobHistory history,
@@ -224,7 +224,7 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** The same for what a shard handed to the composers. A refusal to recount is left out. */
-  NavigableMap<Long, Result> panes(
+  public NavigableMap<Long, Result> panes(
       Function<TopicNames, String> topic,
       int shard,
       JobHistory history,
@@ -260,7 +260,7 @@ final class JobTopicRangeReader implements AutoCloseable {
         .ifPresent(from -> read(partition, from.offset(), end(partition), wantsMore));
   }
 
-  PublishedOffsetRanges.Input input(JobHistory history, JobManifest version) {
+  public PublishedOffsetRanges.Input input(JobHistory history, JobManifest version) {
     Job job = history.job(version);
     List<String> ids = new ArrayList<>(Collections.nCopies(job.sources().count(), ""));
     Map<String, Integer> partitions = new HashMap<>();
@@ -309,7 +309,7 @@ final class JobTopicRangeReader implements AutoCloseable {
     return most;
   }
 
-  TopicDescription describe(String topic) {
+  public TopicDescription describe(String topic) {
     return KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** What recounts make of a plain query's {@code window} record, under the job that it is of. */
-record PublishedWindowSummary(ShardWindowRecord window, Job job) {
+public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
 
   /** A result is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 60_000;
@@ -29,25 +29,25 @@ record PublishedWindowSummary(ShardWindowRecord window, Job job) {
         && windowMs() < stampMs + SKEW_MS - job.windowLengthMs();
   }
 
-  long windowMs() {
+  public long windowMs() {
     return window.startMs();
   }
 
-  long events() {
+  public long events() {
     return window.events();
   }
 
-  long invalid() {
+  public long invalid() {
     return window.eventsInvalid();
   }
 
   /** 0 if their number is not known. */
-  long missing() {
+  public long missing() {
     return isCounted() ? window.eventsMissing() : 0;
   }
 
   /** False if it misses input and does not know how much. */
-  boolean isCounted() {
+  public boolean isCounted() {
     return window.eventsMissing() != null;
   }
 

@@ -22,7 +22,8 @@ import java.util.function.ToDoubleFunction;
  *
  * <p>An open or thin window is worth more than a live one's being exact, but less than its target.
  * So its recount may also have the CPU that readers save by decoding a sample, and none that would
- * make them skip ({@code journal/thin-windows-first.md}).
+ * make them skip ({@code journal/thin-windows-first.md}). Readers that skip anyway, in a long
+ * burst, skip more for an open or very thin window ({@code journal/small-node-cpu.md}).
  */
 final class RecountCpuThrottle {
 
@@ -37,6 +38,9 @@ final class RecountCpuThrottle {
   /** Live load may be about to rise, and other processes on the machine need CPU too. */
   static final double MOST_SHARE = 0.75;
 
+  /** Twice that of a very thin window, so that recounting one does not make the next. */
+  private static final double LEAST_LIVE_KEEP = 0.25;
+
   private static final long BUCKET_MS = 20;
   private static final long RECHECK_MS = 100;
 
@@ -47,6 +51,8 @@ final class RecountCpuThrottle {
   private static final long MOST_DEBT_MS = 200;
 
   private static final long QUIET_BEFORE_CLOSE_MS = 100;
+
+  private static final long LONG_CLOSE_CHECK_MS = 100;
 
   private final LogClock clock;
   private final ReaderCpuBudget cpu;
@@ -72,7 +78,9 @@ final class RecountCpuThrottle {
     Job job = live.get().context().compiled().job();
     long quietMs = Math.min(QUIET_BEFORE_CLOSE_MS + job.deadlineMs() / 4, job.windowLengthMs() / 5);
     long beforeMs = Math.min(QUIET_BEFORE_CLOSE_MS, quietMs / 2);
-    return Math.max(0, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowLengthMs()));
+    long leastMs = live.get().replicas().isInLongClose() ? LONG_CLOSE_CHECK_MS : 0;
+    return Math.max(
+        leastMs, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowLengthMs()));
   }
 
   /** Whether the node is short of CPU or of bandwidth, or has just been. */
@@ -87,7 +95,7 @@ final class RecountCpuThrottle {
   /** Whether it is in a burst that leaves nothing for any recount, and that may soon be over. */
   synchronized boolean isBurstWorthWaitingFor() {
     // Idle CPU is no room on a full link, where reading the job's topics would hold up commits.
-    boolean hasRoom = !BrokerClient.isLinkOfThisProcessFull() && coresBesideSampling() > 0;
+    boolean hasRoom = !BrokerClient.isLinkOfThisProcessFull() && mostFromReaders() > 0;
     roomMs = hasRoom ? clock.nowMs() : roomMs;
     return isInBurst()
         && !burst.isLasting(clock.nowMs())
@@ -96,7 +104,7 @@ final class RecountCpuThrottle {
 
   /** Whether a recount of more urgency may get more of the node's CPU than an ordinary one. */
   synchronized boolean isShort() {
-    return burst.isLasting(clock.nowMs()) || spareCores() < coresBesideSampling();
+    return burst.isLasting(clock.nowMs()) || spareCores() < mostFromReaders();
   }
 
   /** How long a thread must wait before it asks again, or 0 if it may take a step now. */
@@ -112,7 +120,12 @@ final class RecountCpuThrottle {
   private long waitMs(RecountUrgency urgency, boolean isOwed) {
     long nowNs = System.nanoTime();
     double spare = spareCores();
-    double taken = urgency == RecountUrgency.ORDINARY ? 0 : coresBesideSampling();
+    double taken =
+        switch (urgency) {
+          case OPEN, VERY_THIN -> mostFromReaders();
+          case THIN -> coresBesideSampling();
+          case ORDINARY -> 0;
+        };
     double cores = Math.max(spare, Math.max(taken, reservedCores(isOwed)));
     takesFromReaders = cores > spare;
     creditNs = Math.min(creditNs + cores * (double) (nowNs - filledNs), cores * BUCKET_MS * 1e6);
@@ -147,12 +160,30 @@ final class RecountCpuThrottle {
 
   /** What readers could give up, by decoding only a sample, and still read every event. */
   private double coresBesideSampling() {
-    if (live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::skips)
-        || isBehind()
-        || !live.get().isAvailable()) {
+    return skips() ? 0 : coresBesideReading(1);
+  }
+
+  /** What readers that skip anyway could give up. A usual burst is better waited out. */
+  private double coresBesideSkipping() {
+    return skips() && burst.isLongerThanUsual(clock.nowMs())
+        ? coresBesideReading(LEAST_LIVE_KEEP)
+        : 0;
+  }
+
+  private double mostFromReaders() {
+    return Math.max(coresBesideSampling(), coresBesideSkipping());
+  }
+
+  private boolean skips() {
+    return live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::skips);
+  }
+
+  private double coresBesideReading(double keep) {
+    if (isBehind() || !live.get().isAvailable()) {
       return 0;
     }
-    double room = cpu.forReaderThreads() + cpu.reservedCores() - liveCores(Reader.Stats::scanNs);
+    double room =
+        cpu.forReaderThreads() + cpu.reservedCores() - keep * liveCores(Reader.Stats::scanNs);
     return Math.max(
         0, Math.min(room - HEADROOM * cpu.cpus(), ReaderCpuBudget.MOST_RESERVED * cpu.cpus()));
   }

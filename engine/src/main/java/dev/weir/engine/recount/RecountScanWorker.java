@@ -46,6 +46,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(RecountScanWorker.class);
 
   private static final long PATIENCE_MS = 10_000;
+  private static final long SHORTEST_IDLE_MS = 10_000;
   private static final long LONGEST_IDLE_MS = 60_000;
   private static final long SCHEMA_PAUSE_MS = 200;
 
@@ -74,6 +75,9 @@ final class RecountScanWorker implements WorkerThread.Task {
   private long schemasSettledMs;
   private long begunMs;
 
+  /** How long it keeps its clients with no task: enough for a run of windows to share them. */
+  private long idleMs;
+
   RecountScanWorker(
       NodeContext context,
       Supplier<LivePipelineState> live,
@@ -93,7 +97,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   public void step() {
     if (task == null) {
       task = requests.take(live.get().readerThreads().partitions()).orElse(null);
-      if (task == null && context.clock().nowMs() - begunMs > LONGEST_IDLE_MS) {
+      if (task == null && context.clock().nowMs() - begunMs > idleMs) {
         finish();
       }
     } else if (!requests.isWanted(task)) {
@@ -161,6 +165,7 @@ final class RecountScanWorker implements WorkerThread.Task {
     }
     lackedSchemas.clear();
     begunMs = context.clock().nowMs();
+    idleMs = Math.max(SHORTEST_IDLE_MS, Math.min(LONGEST_IDLE_MS, 3 * job.windowLengthMs()));
     if (schemasCheckedMs <= task.windowMs() + job.windowLengthMs()) {
       schemasCheckedMs = begunMs; // An id may have been given out again while the window was open.
       job.encoding().registry().ifPresent(SavedSchema::checkAgainAt);

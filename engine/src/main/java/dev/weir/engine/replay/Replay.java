@@ -20,7 +20,7 @@ import dev.weir.engine.table.PastRows;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
 import dev.weir.query.Decoders;
 import dev.weir.query.table.RowsOfPanes;
 import java.nio.BufferUnderflowException;
@@ -184,8 +184,8 @@ public final class Replay implements AutoCloseable {
           decision.partials().stream()
               .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
               .toList();
-      var sums = new WindowSums(compiled, added, decision.used(), decision.past(), decision.room());
-      if (sums.wasCrowded() && decision.method() < MergeDecision.METHOD) {
+      var sums = WindowSums.of(compiled, added, decision);
+      if (sums.wasCrowded() && decision.method() < MergeDecision.METHOD_WITH_STRAYS) {
         listener.impossible(windowMs, "another version of Weir chose which of its groups fitted");
         continue;
       }

@@ -7,7 +7,6 @@ import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -15,9 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * One pass over some ranges of past input, each a stretch of time in one partition. Any number of
- * {@link RangeScanner}s share it, and take the ranges in the order given, so a prefix of a shuffled
- * list is a sample. It ends early at the first range that is not whole, or when it is stopped. For
- * any thread.
+ * {@link RangeScanner}s share it, and take the ranges in the order given. It ends early at the
+ * first range that is not whole, or when it is stopped. For any thread.
  */
 public final class RangeScan {
 
@@ -31,14 +29,12 @@ public final class RangeScan {
   /** Why a range is not whole, and the start of the window in which that showed. */
   public record Obstacle(UnrecountableReason reason, long windowMs) {}
 
-  private final List<Range> ranges;
+  private final RangeQueue<Range> ranges;
   private final IntToLongFunction olderEnds;
-  private final AtomicInteger taken = new AtomicInteger();
   private final AtomicReference<Obstacle> obstacle = new AtomicReference<>();
-  private volatile boolean isStopped;
 
   private RangeScan(List<Range> ranges, IntToLongFunction olderEnds) {
-    this.ranges = ranges;
+    this.ranges = RangeQueue.of(ranges);
     this.olderEnds = olderEnds;
   }
 
@@ -62,10 +58,7 @@ public final class RangeScan {
   /** Runs it to its end on this machine's cores, and gives each thread's sink. */
   public <S extends Sink> List<S> runInParallel(
       int mostThreads, Supplier<RangeScanner> scanners, Supplier<S> sinks) {
-    return IntStream.range(0, Math.min(mostThreads, ranges.size()))
-        .parallel()
-        .mapToObj(thread -> run(scanners, sinks.get()))
-        .toList();
+    return ranges.run(mostThreads, () -> run(scanners, sinks.get()));
   }
 
   private <S extends Sink> S run(Supplier<RangeScanner> scanners, S sink) {
@@ -75,19 +68,16 @@ public final class RangeScan {
         scanner.step();
       }
       return sink;
-    } catch (RuntimeException e) {
-      stop();
-      throw e;
     }
   }
 
   /** Ends it after each scanner's current step. The ranges in hand are left unfinished. */
   public void stop() {
-    isStopped = true;
+    ranges.stop();
   }
 
   boolean isStopped() {
-    return isStopped;
+    return ranges.isStopped();
   }
 
   public Optional<Obstacle> obstacle() {
@@ -96,14 +86,13 @@ public final class RangeScan {
 
   /** A read of the next range that nobody has taken, if it is to go on. */
   Optional<CompletenessCheckedRead> next(Sink sink) {
-    int place = taken.getAndIncrement();
-    if (isStopped || place >= ranges.size()) {
-      return Optional.empty();
-    }
-    Range range = ranges.get(place);
+    return ranges.take().map(range -> readOf(range, sink));
+  }
+
+  private CompletenessCheckedRead readOf(Range range, Sink sink) {
     var read = new CompletenessCheckedRead(range, sink.receiverOf(range));
     read.beginsNoSoonerThan(olderEnds.applyAsLong(range.partition()));
-    return Optional.of(read);
+    return read;
   }
 
   void ended(CompletenessCheckedRead read) {

@@ -1,92 +1,115 @@
 package dev.weir.engine.table;
 
-import dev.weir.core.aggregate.FlatArrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.core.aggregate.GroupDictionary;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import dev.weir.query.table.RowChange;
+import dev.weir.query.table.RowParser;
+import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.util.BitSet;
 
 /**
- * The gaps that a copier has met on its way to a topic's end, where records were removed before
- * anyone copied them. Compaction removes a record only for a later one of the same key and
- * partition. So a key's row is unknown from the first gap after one of its records until its next.
+ * The rows that may have been changed by records which were removed before anyone copied them.
+ * Compaction removes a record only for a later one of the same key and partition, so those are the
+ * rows of the keys that come after a gap. If keys do not name rows, or the topic itself is gone, it
+ * is every row.
  *
- * <p>A gap lies between the timestamps of the records around it. One thread owns an instance.
+ * <p>Nothing says when a lost record was written, since its neighbours' timestamps are from other
+ * clocks. So each such row is unknown in every pane that is still unsettled when the copy has
+ * caught up. That is stated last, under record keys of its own, and so hides all else that was
+ * copied for those panes. One thread owns an instance.
  */
 final class LostRecords {
 
-  private static final class Partition {
-    /** The keys met since the first gap, and how many gaps came before the last record of each. */
-    final GroupDictionary keys = new GroupDictionary();
+  private static final String OWN_KEY = "\0weir: lost records";
 
-    int[] gapsBefore = {};
-    long[] sinceMs = {};
-    int gaps;
-    boolean endsInGap;
+  private final RowParser parser;
+  private final SourceReach before;
+  private final BitSet partitionsWithGaps = new BitSet();
+  private final GroupDictionary unknownRows = new GroupDictionary();
+  private boolean isEveryRow;
+  private boolean isWithdrawing;
+  private int toWithdraw;
+  private int stated;
+
+  LostRecords(RowParser parser, SourceReach before) {
+    this.parser = parser;
+    this.before = before;
   }
 
-  private final List<Long> offsetsBefore;
-  private final Map<Integer, Partition> partitions = new HashMap<>();
-  private long firstMs = Long.MAX_VALUE;
-  private long lastMs;
-  private long anyJoinKeyUntilMs;
-
-  LostRecords(List<Long> offsetsBefore) {
-    this.offsetsBefore = offsetsBefore;
+  /** From where another copier would find all this again. */
+  SourceReach before() {
+    return before;
   }
 
-  /** From where another copier would meet all these gaps again. */
-  List<Long> offsetsBefore() {
-    return offsetsBefore;
+  void addGap(int partition) {
+    partitionsWithGaps.set(partition);
   }
 
-  /** Takes a gap, and the timestamp of the record before it, or 0 if that is unknown. */
-  void addGap(int partition, long sinceMs) {
-    Partition in = partitions.computeIfAbsent(partition, any -> new Partition());
-    if (!in.endsInGap) {
-      in.endsInGap = true;
-      in.sinceMs = FlatArrays.reserve(in.sinceMs, in.gaps + 1);
-      in.sinceMs[in.gaps++] = sinceMs;
-      firstMs = Math.min(firstMs, sinceMs);
+  /** Takes the loss of a topic's last records, of which no offsets tell and none was displaced. */
+  void addWholeTopic(TableRows rows) {
+    isEveryRow = true;
+    isWithdrawing = true;
+    toWithdraw = rows.versions();
+  }
+
+  /** Takes a record that is copied, and its key's row before it, or null. */
+  void addRecord(int partition, byte[] key, byte[] rowBefore) {
+    if (partitionsWithGaps.get(partition) && !isEveryRow) {
+      unknownRows.add(parser.lost(key, rowBefore));
+      isEveryRow = !parser.keysNameRows();
     }
   }
 
-  /** Takes a record, and says since when its key's row was unknown, or {@link Long#MAX_VALUE}. */
-  long addRecord(int partition, byte[] key, long stampMs) {
-    Partition in = partitions.get(partition);
-    if (in == null) {
-      return Long.MAX_VALUE;
-    }
-    if (in.endsInGap) {
-      in.endsInGap = false;
-      lastMs = Math.max(lastMs, Math.max(stampMs, in.sinceMs[in.gaps - 1]));
-      if (stampMs < in.sinceMs[in.gaps - 1]) { // Clocks that disagree cannot date the gap.
-        firstMs = in.sinceMs[in.gaps - 1] = 0;
+  /** Takes a row of which the topic has no record any more. */
+  void addVanished(RowChange row) {
+    unknownRows.add(parser.lost(row.recordKey(), row.cells()));
+    addAnyRow();
+  }
+
+  /** Allows for rows that have left no trace, and so may have been those of any event. */
+  void addAnyRow() {
+    unknownRows.add(parser.lostOfAnyJoinKey());
+  }
+
+  boolean hasRowsToWithdraw() {
+    return isWithdrawing;
+  }
+
+  /**
+   * Makes every row of a lost topic unknown, and one more for all that it lacks. They stay so until
+   * they are written again or swept away.
+   */
+  void withdraw(long fromMs, ChangeBatch batch) {
+    while (toWithdraw > 0 && batch.hasRoom()) {
+      RowChange row = batch.rows().restate(--toWithdraw);
+      if (row != null) {
+        byte[] key = row.recordKey();
+        batch.add(new RowChange(key, parser.lost(key, row.cells()), fromMs));
       }
     }
-    int number = in.keys.add(key);
-    in.gapsBefore = FlatArrays.reserve(in.gapsBefore, in.keys.size());
-    int gap = in.gapsBefore[number];
-    in.gapsBefore[number] = in.gaps;
-    return gap < in.gaps ? in.sinceMs[gap] : Long.MAX_VALUE;
+    isWithdrawing = toWithdraw > 0;
+    batch.add(new RowChange(OWN_KEY.getBytes(UTF_8), parser.lostOfAnyJoinKey(), fromMs));
   }
 
-  /** No lost record is older than this. */
-  long firstMs() {
-    return firstMs;
+  /** No record may be copied meanwhile, since it would hide what has been stated. */
+  boolean isBeingStated() {
+    return stated > 0;
   }
 
-  /** No lost record is newer than this. */
-  long lastMs() {
-    return partitions.values().stream().anyMatch(in -> in.endsInGap) ? Long.MAX_VALUE : lastMs;
-  }
-
-  /** Notes that until some time, a lost record may have been the row of any event. */
-  void allowAnyJoinKeyUntil(long untilMs) {
-    anyJoinKeyUntilMs = Math.max(anyJoinKeyUntilMs, untilMs);
-  }
-
-  long anyJoinKeyUntilMs() {
-    return anyJoinKeyUntilMs;
+  /** Makes the rows unknown for some time. False if the batch had no room for them all. */
+  boolean state(long fromMs, long untilMs, ChangeBatch batch) {
+    if (fromMs >= untilMs) {
+      return true;
+    }
+    int count = isEveryRow ? 1 : unknownRows.size();
+    for (; stated < count && (stated == 0 || batch.hasRoom()); stated++) {
+      byte[] key = (OWN_KEY + " " + untilMs + " " + stated).getBytes(UTF_8);
+      byte[] row = isEveryRow ? parser.lostOfEveryJoinKey() : unknownRows.names().copyOf(stated);
+      batch.add(new RowChange(key, row, fromMs));
+      batch.add(new RowChange(key, null, untilMs));
+    }
+    return stated == count;
   }
 }

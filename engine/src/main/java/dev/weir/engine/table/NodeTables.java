@@ -9,7 +9,8 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.DaemonThreads;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableHistory;
@@ -203,9 +204,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
       return RowsOfPanes.Readiness.GONE;
     }
     if (isLoading.compareAndSet(false, true)) {
-      Thread loader = new Thread(() -> load(table, paneMs), "weir-table-past");
-      loader.setDaemon(true);
-      loader.start();
+      new DaemonThreads("weir-table-past").execute(() -> load(table, paneMs));
     }
     return RowsOfPanes.Readiness.AWAITED;
   }

@@ -2,7 +2,7 @@ package dev.weir.engine.table;
 
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,6 +27,7 @@ final class OffsetGaps implements AutoCloseable {
   private final String topic;
   private final Map<Integer, Stretch> lastRead = new HashMap<>();
   private BlockingBatchFetcher fetcher;
+  private boolean hasMetDeletion;
 
   OffsetGaps(KafkaSettings kafka, String topic) {
     this.kafka = kafka;
@@ -45,6 +46,7 @@ final class OffsetGaps implements AutoCloseable {
         try {
           stretch = read(partition, at, Math.min(at + STRETCH_OFFSETS, Math.max(to, end)));
         } catch (OffsetOutOfRangeException deleted) {
+          hasMetDeletion = true;
           return true;
         }
         lastRead.put(partition, stretch);
@@ -55,6 +57,13 @@ final class OffsetGaps implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether a gap was before the log's start, where records go with no later one in their place.
+   */
+  boolean hasMetDeletion() {
+    return hasMetDeletion;
   }
 
   private Stretch read(int partition, long from, long to) {

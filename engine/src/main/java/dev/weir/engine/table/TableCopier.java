@@ -3,22 +3,18 @@ package dev.weir.engine.table;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.TopicEnds;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.probe.TopicEnds;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,12 +54,15 @@ final class TableCopier implements AutoCloseable {
   /** Kafka's cleaner needs two passes, 15 s apart, to remove a tombstone. */
   private static final long SWEEP_AFTER_MS = 15_000;
 
+  /** A topic that goes within this time of being read to its end is taken to have been whole. */
+  private static final long WATCHED_WITHIN_MS = 15_000;
+
   /** A topic that was made again is taken to be filled after a pause this long, or in any case. */
   private static final long REFILL_PAUSE_MS = 5000;
 
   private static final long LONGEST_REFILL_MS = 60_000;
 
-  private record Look(long askedMs, SourceReach before, CompletableFuture<TopicEnds> ends) {}
+  private record Look(long askedMs, List<Long> copied, CompletableFuture<TopicEnds> ends) {}
 
   private final KafkaSettings kafka;
   private final TopicEndsProbe probe;
@@ -93,9 +92,15 @@ final class TableCopier implements AutoCloseable {
   private long[] offsets;
   private long[] positions = {};
 
-  // The timestamp of the last record read in each partition, and the gaps since it was last fresh.
-  private final Map<Integer, Long> lastStampsMs = new HashMap<>();
+  /** What was lost since it was last fresh, or null. */
   private LostRecords lost;
+
+  /** When this very copier was last fresh, or began with no rows; or else 0. */
+  private long watchedMs;
+
+  // For the first copy: where it found the ends, and whether it has met a gap.
+  private List<Long> firstEnds = List.of();
+  private boolean hasMetGap;
 
   /** The record that displaced a lost one may be beyond this look's ends. */
   private Look beforeLoss;
@@ -108,13 +113,12 @@ final class TableCopier implements AutoCloseable {
   private GroupDictionary met;
   private int swept;
   private boolean awaitsRefill;
+  private boolean hasSwept;
   private long firstRecordMs;
   private long lastRecordMs;
 
   // The batch in hand.
-  private final List<RowChange> changes = new ArrayList<>();
-  private final Map<ByteBuffer, Integer> placeByKey = new HashMap<>();
-  private int bytes;
+  private ChangeBatch batch;
   private long earliestMs;
   private long latestMs;
 
@@ -132,6 +136,8 @@ final class TableCopier implements AutoCloseable {
     topicId = from.topicId();
     freshMs = from.freshMs();
     offsets = from.offsets().stream().mapToLong(Long::longValue).toArray();
+    isAbsent = from.isAbsent();
+    watchedMs = topicId.isEmpty() ? nowMs : 0;
     if (from.sweeps() || (freshMs > 0 && nowMs - freshMs > SWEEP_AFTER_MS)) {
       beginSweep(from.sweeps());
     }
@@ -139,13 +145,22 @@ final class TableCopier implements AutoCloseable {
 
   /** Where the changes so far reach. It stays before a loss until all its effects are stated. */
   SourceReach reach() {
-    boolean isStillEmpty = met != null && awaitsRefill && firstRecordMs == 0;
-    return new SourceReach(
-        topicId,
-        lost == null ? LongStream.of(offsets).boxed().toList() : lost.offsetsBefore(),
-        freshMs,
-        met != null,
-        isAbsent || isStillEmpty);
+    if (lost != null) {
+      return lost.before();
+    }
+    // Any other sweep ends before the copy is fresh, so another copier would begin it unasked.
+    boolean sweeps = met != null && awaitsRefill;
+    boolean isStillEmpty = sweeps && firstRecordMs == 0;
+    return new SourceReach(topicId, copied(), freshMs, sweeps, isAbsent || isStillEmpty);
+  }
+
+  private List<Long> copied() {
+    return LongStream.of(offsets).boxed().toList();
+  }
+
+  /** It changes whenever a record is read, also in a sweep. */
+  long progress() {
+    return LongStream.of(positions).sum();
   }
 
   /** Since when an open transaction has held records back, or {@link Long#MAX_VALUE}. */
@@ -168,73 +183,109 @@ final class TableCopier implements AutoCloseable {
    * @param earliestMs each holds from this time or its record's, but no later than {@code latestMs}
    */
   List<RowChange> next(TableRows rows, long earliestMs, long latestMs, int mostBytes, long nowMs) {
-    changes.clear();
-    placeByKey.clear();
-    bytes = 0;
+    batch = new ChangeBatch(rows, mostBytes);
     this.earliestMs = earliestMs;
     this.latestMs = latestMs;
     while (toLearnFrom < rows.versions() && !hasExample) {
       hasExample = parser.learnFrom(rows.restate(toLearnFrom++));
     }
-    if (lost != null && met == null && nowMs - freshMs > SWEEP_AFTER_MS) {
-      offsets = lost.offsetsBefore().stream().mapToLong(Long::longValue).toArray();
-      beginSweep(false);
-    }
     try {
-      lookAtEnds(nowMs);
-      if (records != null) {
-        int left = mostBytes / 16;
-        while (left > 0 && bytes < mostBytes && takeNext(rows, nowMs)) {
-          left--;
-        }
-        IntStream.range(0, positions.length).forEach(p -> skipTo(p, records.position(p)));
-      }
-      if (hasReachedEnds() && sweep(rows, mostBytes, nowMs)) {
-        concludeLoss(nowMs);
-        freshMs = Math.max(freshMs, goal.askedMs);
-        goal = null;
-        failure = null;
+      if (lost != null && lost.isBeingStated()) {
+        conclude();
+      } else {
+        lookAtEnds(nowMs);
+        copy(mostBytes / 16, nowMs);
       }
     } catch (KafkaException e) {
       failure = e;
       closeConsumer();
     }
-    return List.copyOf(changes);
+    return batch.changes();
+  }
+
+  private void copy(int mostRecords, long nowMs) {
+    if (lost != null && lost.hasRowsToWithdraw()) {
+      lost.withdraw(earliestMs, batch);
+      return;
+    }
+    if (records != null) {
+      int left = mostRecords;
+      while (left > 0 && batch.hasRoom() && takeNext(nowMs)) {
+        left--;
+      }
+      IntStream.range(0, positions.length).forEach(p -> skipTo(p, records.position(p)));
+    }
+    if (isAbsent) {
+      conclude();
+    } else if (hasReachedEnds() && needsSweep(nowMs)) {
+      beginSweep(false);
+    } else if (hasReachedEnds() && sweep(nowMs)) {
+      if (lost != null && outlastsTombstones(nowMs - freshMs)) {
+        lost.addAnyRow();
+      }
+      conclude();
+    }
+  }
+
+  private boolean needsSweep(long nowMs) {
+    return !hasSwept
+        && (freshMs == 0
+            ? hasMetGap && outlastsTombstones(nowMs - watchedMs)
+            : lost != null && nowMs - freshMs > SWEEP_AFTER_MS);
+  }
+
+  /** States what was lost, and then counts the goal as reached. */
+  private void conclude() {
+    if (lost != null && lost.state(earliestMs, latestMs, batch)) {
+      lost = null;
+    }
+    if (lost == null && goal != null) {
+      freshMs = Math.max(freshMs, goal.askedMs);
+      watchedMs = freshMs;
+      hasSwept = met != null;
+      goal = null;
+      failure = null;
+    }
   }
 
   private void lookAtEnds(long nowMs) {
     if (look != null && !hasHeard && look.ends.isDone()) {
       hasHeard = true;
-      hear();
+      hear(nowMs);
     } else if (look == null || (hasHeard && Math.abs(nowMs - look.askedMs) > LOOK_EVERY_MS)) {
-      look = new Look(nowMs, reach(), probe.ask(LOOK_PATIENCE));
+      look = new Look(nowMs, copied(), probe.ask(LOOK_PATIENCE));
       hasHeard = false;
     }
   }
 
-  private void hear() {
+  private void hear(long nowMs) {
     TopicEnds ends;
     try {
       ends = look.ends.join();
     } catch (CompletionException e) {
-      isAbsent = e.getCause() instanceof UnknownTopicOrPartitionException;
       failure = e.getCause();
-      if (isAbsent && freshMs > 0) {
-        freshMs = Math.max(freshMs, look.askedMs); // Nobody can have changed a row.
+      if (failure instanceof UnknownTopicOrPartitionException) {
+        loseTopic(nowMs);
+        isAbsent = true;
+        goal = null;
         closeConsumer();
+        if (freshMs > 0 && lost == null) {
+          freshMs = Math.max(freshMs, look.askedMs); // Nobody can have changed a row.
+        }
       }
       return;
     }
-    isAbsent = false;
-    if (!topicId.isEmpty()
-        && (!topicId.equals(ends.topicId()) || ends.isBefore(look.before.offsets()))) {
+    if (!topicId.isEmpty() && (!topicId.equals(ends.topicId()) || ends.isBefore(look.copied))) {
       LOG.warn(
           "Topic {} was made again or has lost records, so table {} is read from its start",
           table.topic(),
           table.name());
+      loseTopic(nowMs);
       offsets = new long[0];
       beginSweep(true);
     }
+    isAbsent = false;
+    firstEnds = firstEnds.isEmpty() ? ends.offsets() : firstEnds;
     topicId = ends.topicId();
     if (held == null || ends.releases(held.ends.join())) {
       held = ends.releases(ends) ? null : look;
@@ -248,12 +299,24 @@ final class TableCopier implements AutoCloseable {
     }
   }
 
+  /** A topic that went while nobody was reading it may have had changes to any row. */
+  private void loseTopic(long nowMs) {
+    if (freshMs > 0 && !isAbsent && nowMs - watchedMs > WATCHED_WITHIN_MS) {
+      LOG.warn(
+          "Topic {} lost its last records while no node read it. Events that join table {} are"
+              + " invalid until their rows are written again",
+          table.topic(),
+          table.name());
+      lost = lost == null ? new LostRecords(parser, reach()) : lost;
+      lost.addWholeTopic(batch.rows());
+    }
+  }
+
   private void beginSweep(boolean ofNewTopic) {
     closeConsumer();
     goal = null;
     held = null;
-    lost = null;
-    lastStampsMs.clear();
+    hasSwept = true;
     positions = new long[0];
     met = new GroupDictionary();
     swept = 0;
@@ -273,7 +336,7 @@ final class TableCopier implements AutoCloseable {
   }
 
   /** Takes the oldest record that is left, if it can. */
-  private boolean takeNext(TableRows rows, long nowMs) {
+  private boolean takeNext(long nowMs) {
     var record = records.peek(heardEnds).orElse(null);
     if (record == null) {
       return false;
@@ -286,37 +349,50 @@ final class TableCopier implements AutoCloseable {
       return false;
     }
     skipTo(record.partition(), record.offset());
-    take(record, rows, nowMs);
+    take(record, nowMs);
     records.remove(record);
     return true;
   }
 
-  /** From when a change with some timestamp holds. */
-  private long heldFrom(long stampMs) {
-    return Math.max(earliestMs, Math.min(stampMs, latestMs));
-  }
-
-  /** Moves over offsets that gave no record. What went before the first copy is no loss. */
+  /**
+   * Moves over offsets that gave no record. It must then read on to whatever displaced theirs, so
+   * its goal begins again. The first copy and a sweep lose nothing by such a gap.
+   */
   private void skipTo(int partition, long offset) {
     long from = offsets[partition];
-    if (freshMs > 0
-        && records.gaps().mayHaveHadRecord(partition, from, offset, heardEnds.get(partition))) {
-      if (lost == null) {
-        lost = new LostRecords(reach().offsets());
-        LOG.warn(
-            "Records of table {} were removed before any node read them, first among offsets {} to"
-                + " {} of {}. Events whose rows they may have been are invalid. Keep that topic's"
-                + " min.compaction.lag.ms above your longest outage",
-            table.name(),
-            from,
-            offset - 1,
-            partition(partition));
-      }
-      lost.addGap(partition, lastStampsMs.getOrDefault(partition, 0L));
+    // A compacted topic is full of old gaps, and asking about each would fetch it twice.
+    if (freshMs == 0 && partition < firstEnds.size()) {
+      from = Math.max(from, firstEnds.get(partition));
+    }
+    boolean isNew =
+        records.gaps().mayHaveHadRecord(partition, from, offset, heardEnds.get(partition));
+    if (isNew || positions[partition] < Math.min(from, offset)) {
+      hasMetGap = true;
       beforeLoss = look;
       goal = null;
     }
+    if (isNew && freshMs > 0) {
+      loseOffsets(partition, from, offset);
+    }
     readTo(partition, offset);
+  }
+
+  private void loseOffsets(int partition, long from, long to) {
+    if (lost == null) {
+      lost = new LostRecords(parser, reach());
+      LOG.warn(
+          "Records of table {} were removed before any node read them, first among offsets {} to"
+              + " {} of {}. Events whose rows they may have been are invalid. Keep that topic's"
+              + " min.compaction.lag.ms above your longest outage",
+          table.name(),
+          from,
+          to - 1,
+          partition(partition));
+    }
+    lost.addGap(partition);
+    if (records.gaps().hasMetDeletion()) {
+      lost.addAnyRow();
+    }
   }
 
   private void readTo(int partition, long offset) {
@@ -324,20 +400,20 @@ final class TableCopier implements AutoCloseable {
     offsets[partition] = Math.max(offsets[partition], offset);
   }
 
-  private void take(ConsumerRecord<byte[], byte[]> record, TableRows rows, long nowMs) {
-    long fromMs = heldFrom(record.timestamp());
+  private void take(ConsumerRecord<byte[], byte[]> record, long nowMs) {
+    long fromMs = Math.max(earliestMs, Math.min(record.timestamp(), latestMs));
     boolean isNew = record.offset() >= offsets[record.partition()];
     byte[] key = record.key();
-    if (isNew && key != null && lost != null) {
-      addLost(key, rows, lost.addRecord(record.partition(), key, record.timestamp()), fromMs);
-    }
-    lastStampsMs.put(record.partition(), record.timestamp());
     if (isNew || key == null) {
-      RowChange change = parser.parse(key, record.value(), fromMs, each -> rowOf(each, rows));
+      RowChange change = parser.parse(key, record.value(), fromMs, batch::rowOf);
       key = change.recordKey();
-      if (isNew && !Arrays.equals(change.cells(), rowOf(key, rows))) {
-        add(change);
+      byte[] before = batch.rowOf(key);
+      if (isNew && !Arrays.equals(change.cells(), before)) {
+        batch.add(change);
         noteIfBad(record, key);
+      }
+      if (isNew && lost != null) {
+        lost.addRecord(record.partition(), key, before);
       }
     }
     if (met != null) {
@@ -348,31 +424,8 @@ final class TableCopier implements AutoCloseable {
     readTo(record.partition(), record.offset() + 1);
   }
 
-  /** Makes a key's row unknown until its next change, if any time comes before that. */
-  private void addLost(byte[] key, TableRows rows, long sinceMs, long untilMs) {
-    if (heldFrom(sinceMs) < untilMs) {
-      add(parser.lost(key, rowOf(key, rows), heldFrom(sinceMs)));
-      if (!parser.keysNameRows()) {
-        lost.allowAnyJoinKeyUntil(untilMs);
-      }
-    }
-  }
-
-  /** Allows for rows that have left no trace, as one does whose tombstone is gone too. */
-  private void concludeLoss(long nowMs) {
-    if (lost == null) {
-      return;
-    }
-    if (nowMs - freshMs > SWEEP_AFTER_MS && nowMs - freshMs > tombstoneLifeMs()) {
-      lost.allowAnyJoinKeyUntil(lost.lastMs());
-    }
-    RowChange any = parser.lostOfAnyJoinKey(heldFrom(lost.firstMs()));
-    long untilMs = heldFrom(lost.anyJoinKeyUntilMs());
-    if (any.fromMs() < untilMs) {
-      add(any);
-      add(new RowChange(any.recordKey(), null, untilMs));
-    }
-    lost = null;
+  private boolean outlastsTombstones(long durationMs) {
+    return durationMs > SWEEP_AFTER_MS && durationMs > tombstoneLifeMs();
   }
 
   /** How long the topic is sure to keep a tombstone. */
@@ -384,23 +437,6 @@ final class TableCopier implements AutoCloseable {
       return Long.parseLong(configs.get(topic).get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
     } catch (AuthorizationException refused) {
       return 0;
-    }
-  }
-
-  private byte[] rowOf(byte[] recordKey, TableRows rows) {
-    Integer place = placeByKey.get(ByteBuffer.wrap(recordKey));
-    return place == null ? rows.rowOf(recordKey) : changes.get(place).cells();
-  }
-
-  private void add(RowChange change) {
-    bytes += change.bytes();
-    ByteBuffer key = ByteBuffer.wrap(change.recordKey());
-    Integer place = placeByKey.get(key);
-    if (place != null && changes.get(place).fromMs() == change.fromMs()) {
-      changes.set(place, change);
-    } else {
-      placeByKey.put(key, changes.size());
-      changes.add(change);
     }
   }
 
@@ -426,7 +462,7 @@ final class TableCopier implements AutoCloseable {
   }
 
   /** False if it has more rows to delete at once. */
-  private boolean sweep(TableRows rows, int mostBytes, long nowMs) {
+  private boolean sweep(long nowMs) {
     boolean isRefilled =
         firstRecordMs > 0
             && (nowMs - lastRecordMs > REFILL_PAUSE_MS
@@ -434,15 +470,14 @@ final class TableCopier implements AutoCloseable {
     if (met == null || (awaitsRefill && !isRefilled)) {
       return true;
     }
-    long fromMs = lost == null ? earliestMs : heldFrom(lost.lastMs());
-    for (; swept < rows.versions() && bytes < mostBytes; swept++) {
+    TableRows rows = batch.rows();
+    for (; swept < rows.versions() && batch.hasRoom(); swept++) {
       RowChange row = rows.restate(swept);
       if (row != null && met.find(row.recordKey()) == GroupDictionary.ABSENT) {
         if (lost != null) {
-          addLost(row.recordKey(), rows, lost.firstMs(), fromMs);
-          lost.allowAnyJoinKeyUntil(fromMs);
+          lost.addVanished(row);
         }
-        add(new RowChange(row.recordKey(), null, fromMs));
+        batch.add(new RowChange(row.recordKey(), null, earliestMs));
       }
     }
     met = swept < rows.versions() ? met : null;

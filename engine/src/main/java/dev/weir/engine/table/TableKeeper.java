@@ -5,7 +5,7 @@ import dev.weir.engine.ProvenEnd;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep;

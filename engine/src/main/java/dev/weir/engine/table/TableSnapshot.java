@@ -3,7 +3,7 @@ package dev.weir.engine.table;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableRows;
@@ -33,14 +33,14 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
     try (var copier = new TableCopier(kafka, probe, table, SourceReach.NOTHING, progressMs)) {
       while (copier.reach().freshMs() == 0) {
         long nowMs = System.currentTimeMillis();
-        List<Long> before = copier.reach().offsets();
+        long before = copier.progress();
         List<RowChange> changes = copier.next(rows, 0, 0, BATCH_BYTES, nowMs);
         rows.apply(changes);
         if (rows.bytes() > Runtime.getRuntime().maxMemory() / 2) {
           throw new SetupException(
               "Table %s needs a larger heap, such as WEIR_JAVA_OPTS=-Xmx4g."
                   .formatted(table.name()));
-        } else if (!before.equals(copier.reach().offsets())) {
+        } else if (before != copier.progress()) {
           progressMs = nowMs;
         } else if (copier.isAbsent()) {
           throw new SetupException(

@@ -41,12 +41,12 @@ public final class ForgottenTransactions {
     List<String> writers = new ArrayList<>();
     for (JobManifest version : history.unfinished()) {
       TopicNames own = topics.ofVersion(version.jobVersion());
-      writers.add(TransactionalId.nameOfMergers(own, version.format(), shard));
+      writers.add(WriterIds.nameOfMergers(own, version.format(), shard));
     }
-    writers.add(TransactionalId.nameOfLateMarkers(topics, shard));
+    writers.add(WriterIds.nameOfLateMarkers(topics, shard));
     if (shard == 0) {
       history.versions().stream()
-          .map(version -> TransactionalId.nameOfComposers(topics, version.format(), false))
+          .map(version -> WriterIds.nameOfComposers(topics, version.format(), false))
           .distinct()
           .forEach(writers::add);
       writers.add(topics.composerTransactionalId(true));

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.weir.engine.transaction.LabelledPartition.Outcome;
 import dev.weir.engine.transaction.LabelledPartition.Tail;
 import dev.weir.kafka.CommitLabel;
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,7 +131,8 @@ final class TornCommits {
     Tail ledger = partitions.get(0).tail(0, MOST_OFFSETS_IN_LEDGER);
     List<Tail> tails = new ArrayList<>(List.of(ledger));
     if (!ledger.outcomes().isEmpty()) {
-      ExecutorService readers = Executors.newFixedThreadPool(READ_AT_ONCE, TornCommits::reader);
+      ExecutorService readers =
+          Executors.newFixedThreadPool(READ_AT_ONCE, new DaemonThreads("weir-torn-commits"));
       try {
         partitions.stream()
             .skip(1)
@@ -142,12 +144,6 @@ final class TornCommits {
       }
     }
     return tails;
-  }
-
-  private static Thread reader(Runnable task) {
-    Thread thread = new Thread(task, "weir-torn-commits");
-    thread.setDaemon(true);
-    return thread;
   }
 
   private static Set<CommitLabel> differing(List<Tail> tails) {

@@ -1,7 +1,6 @@
 package dev.weir.engine.warm;
 
 import dev.weir.core.control.LatestSamplePlans;
-import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
@@ -9,22 +8,18 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.NodeStatus;
-import dev.weir.engine.NodeStatusFollower;
 import dev.weir.engine.ReaderCpuBudget;
-import dev.weir.engine.block.ResultLayout;
-import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.engine.status.NodeStatusFollower;
+import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.log.BrokerClient;
-import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -37,11 +32,14 @@ final class LiveInputDryRun implements AutoCloseable {
   private static final int MOST_PARTIAL_BYTES = 256 << 10;
   private static final int ROOM = 20_000;
 
+  /** A minute or two of a small cluster, in which a reader that has gone had much of a quota. */
+  private static final FollowFrom RECENT_REPORTS = new FollowFrom(OffsetSpec.latest(), 100);
+
   private final NodeContext context;
   private final ReaderThreads readerThreads;
   private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
   private final NodeStatusFollower statuses;
-  private final List<NodeStatus> heard = new ArrayList<>();
+  private final OtherReaders others = new OtherReaders();
   private long opened;
   private long askedMs;
 
@@ -52,8 +50,8 @@ final class LiveInputDryRun implements AutoCloseable {
       List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
     readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
-    statuses = new NodeStatusFollower(real);
-    statuses.poll(status -> {});
+    statuses = new NodeStatusFollower(real, RECENT_REPORTS);
+    hearOthers();
     askedMs = context.clock().nowMs();
     Checkpoint now = Checkpoint.startOf(context.compiled().job().windowOf(context.clock().nowMs()));
     partitions.forEach(partition -> readerThreads.assign(partition, now));
@@ -83,21 +81,14 @@ final class LiveInputDryRun implements AutoCloseable {
 
   /** Takes in the reports that have come since the last call, and any fetch quotas in them. */
   void hearOthers() {
-    heard.clear();
-    statuses.poll(heard::add);
-    Map<String, Map<String, Long>> quotas = new HashMap<>();
-    heard.stream()
-        .filter(its -> its.eventsPerSecond() > 0)
-        .forEach(its -> quotas.put(its.node(), its.fetchQuotas()));
-    BrokerClient.joinFetchQuotas(List.copyOf(quotas.values()));
+    long nowMs = context.clock().nowMs();
+    statuses.poll(report -> others.hear(report, nowMs));
+    BrokerClient.expectFetchQuotas(others.equalShares(nowMs));
   }
 
   /** As {@link #shareRead}, of all readers that were last heard; 1 if none was. */
   double shareThatOthersRead() {
-    double arriving = heard.stream().mapToDouble(NodeStatus::eventsPerSecond).sum();
-    double read =
-        heard.stream().mapToDouble(its -> its.eventsPerSecond() * its.openedShare()).sum();
-    return arriving > 0 ? read / arriving : 1;
+    return others.shareRead(context.clock().nowMs());
   }
 
   /** Drafts and renders a result from the partials that have been made since the last call. */
@@ -117,15 +108,8 @@ final class LiveInputDryRun implements AutoCloseable {
     if (windowMs >= 0) {
       Merger.Draft draft = merger.draft(windowMs);
       MergeDecision decision = merger.decide(draft, nowMs);
-      Job job = context.compiled().job();
-      var layout = ResultLayout.of(job, context.manifest().format());
-      var sender =
-          new ResultSender(new ReadyBatchWriter(layout.codec(), List.of(), batch -> {}), layout);
-      for (byte[] part :
-          ResultParts.of(job, context.manifest().shards(), draft.result(), decision.late())) {
-        var unused = sender.send(new ProducerRecord<>(context.topics().results(), part));
-      }
-      sender.finish();
+      ResultParts.rehearse(
+          context.compiled().job(), context.manifest(), draft.result(), decision.late());
     }
   }
 

@@ -3,9 +3,9 @@ package dev.weir.engine.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.engine.InputFindings;
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.group.WorkPlacement.Member;
 import dev.weir.engine.group.WorkPlacement.Share;
+import dev.weir.engine.status.NodeStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

@@ -44,6 +44,17 @@ class ClosingTurnsTest {
   }
 
   @Test
+  void threeShardsOnTwoCoresCloseTogether() {
+    var turns = new ClosingTurns(2, FOR_EVER_MS);
+    turns.shareAmong(3);
+    List<String> closed = new ArrayList<>();
+
+    turns.run(() -> turns.run(() -> turns.run(() -> closed.add("third"))));
+
+    assertThat(closed).containsExactly("third");
+  }
+
+  @Test
   void aShardThatFailsGivesItsTurnBack() {
     var turns = new ClosingTurns(1, FOR_EVER_MS);
     List<String> closed = new ArrayList<>();

@@ -16,6 +16,8 @@ class QuietCollectorTest implements QuietCollector.Heap {
   private long liveMb;
   private long neededMb = 300;
   private long pauseMs = 100;
+  private final QuietCollector collector =
+      new QuietCollector(this, new DeadlineSchedule(10_000, 2000), () -> nowMs);
 
   @Test
   void muchGarbageIsCollectedJustAfterADeadline() {
@@ -32,16 +34,25 @@ class QuietCollectorTest implements QuietCollector.Heap {
   }
 
   @Test
-  void aLargeHeapThatTookLongIsNotCollectedAgain() {
+  void aLargeHeapThatTookLongIsCollectedOnlyAtFourTimesWhatIsLive() {
     neededMb = 3000;
     pauseMs = 2000;
     runUntil(100_000, 4000);
 
-    assertThat(collectedMs).hasSize(1);
+    assertThat(collectedMs).containsExactly(12_000L, 42_000L, 72_000L);
+  }
+
+  @Test
+  void oneSlowCollectionIsForgottenAfterAFastOne() {
+    pauseMs = 2000;
+    runUntil(20_000, 400);
+    pauseMs = 100;
+    runUntil(70_000, 400);
+
+    assertThat(collectedMs).containsExactly(12_000L, 42_000L, 52_000L, 62_000L);
   }
 
   private void runUntil(long endMs, long promotedMbAtEachClose) {
-    var collector = new QuietCollector(this, new DeadlineSchedule(10_000, 2000), () -> nowMs);
     for (; nowMs < endMs; nowMs += 100) {
       usedMb += nowMs % 10_000 == 0 ? promotedMbAtEachClose : 0;
       collector.collectIfDue();

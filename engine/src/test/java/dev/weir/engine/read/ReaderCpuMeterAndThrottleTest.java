@@ -16,6 +16,7 @@ class ReaderCpuMeterAndThrottleTest {
     long cpuNs;
     long sleptNs;
     long longestSleepMs;
+    int sleeps;
 
     @Override
     public long nowNs() {
@@ -30,6 +31,7 @@ class ReaderCpuMeterAndThrottleTest {
     @Override
     public void sleep(long ms) {
       sleptNs += ms * MS;
+      sleeps++;
       longestSleepMs = Math.max(longestSleepMs, ms);
     }
   }
@@ -47,5 +49,19 @@ class ReaderCpuMeterAndThrottleTest {
 
     assertThat((double) time.cpuNs / (double) time.nowNs()).isCloseTo(cpus, withinPercentage(2));
     assertThat(time.longestSleepMs).isLessThanOrEqualTo(Reader.TICK_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.1, 0.5})
+  void itSleepsTwiceInATickAndNotAfterEveryBatch(double cpus) {
+    VirtualTime time = new VirtualTime();
+    var throttle = new ReaderCpuMeterAndThrottle(new ReaderCpuBudget(cpus), time);
+
+    while (time.nowNs() < 100 * Reader.TICK_MS * MS) {
+      time.cpuNs += MS / 3;
+      throttle.throttle(1);
+    }
+
+    assertThat(time.sleeps).isBetween(150, 200);
   }
 }

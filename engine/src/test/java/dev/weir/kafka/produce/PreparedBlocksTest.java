@@ -14,9 +14,11 @@ import dev.weir.engine.compose.ComposerThreads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,24 @@ class PreparedBlocksTest {
     assertThat(send(true).equals(inTurn)).as("the same records").isTrue();
   }
 
+  @Test
+  void blocksOfManyExtrapolatedMeasuresFitInBatchesThatAStockBrokerTakes() {
+    Bound bound = new Bound(2, 1, 3, 0.5, 4444);
+    List<ReadyBatch> batches = new ArrayList<>();
+    var sender =
+        new ResultSender(
+            new ReadyBatchWriter("none", List.of(), batches::add),
+            new ResultLayout(true, true, "none"));
+    List<byte[]> parts = block(12, n -> bound).toArrow();
+    assertThat(parts).hasSizeGreaterThan(3).allMatch(part -> part.length < 950_000);
+    for (byte[] part : parts) {
+      var unused = sender.send(new ProducerRecord<>("t", part));
+    }
+    sender.finish();
+
+    assertThat(batches).allMatch(batch -> batch.bytes() < 1 << 20);
+  }
+
   /** Each record's value and headers. */
   private static List<String> send(boolean prepares) {
     List<ReadyBatch> batches = new ArrayList<>();
@@ -42,7 +62,7 @@ class PreparedBlocksTest {
             new ReadyBatchWriter("none", List.of(), batches::add),
             new ResultLayout(true, true, "none"));
     var parts =
-        block().toArrow().stream()
+        block(1, Bound::exact).toArrow().stream()
             .map(part -> new ProducerRecord<byte[], byte[]>("t", part))
             .toList();
     if (prepares) {
@@ -60,18 +80,31 @@ class PreparedBlocksTest {
     return records;
   }
 
-  private static ResultBlock block() {
+  private static ResultBlock block(int measures, IntFunction<Bound> boundOfRow) {
     List<Result.Row> rows =
         IntStream.range(0, ROWS)
             .mapToObj(
                 n ->
                     new Result.Row(
-                        List.of("c" + n), List.of(Bound.exact(n)), Result.Basis.EXACT, Set.of()))
+                        List.of("c" + n),
+                        Collections.nCopies(measures, boundOfRow.apply(n)),
+                        Result.Basis.EXACT,
+                        Set.of()))
             .toList();
     var heading =
         new ResultBlock.Heading(
-            "q", 0, 1, false, 0, 0.95, false, List.of(Field.text("name")), List.of("m"));
+            "q",
+            0,
+            1,
+            false,
+            0,
+            0.95,
+            false,
+            List.of(Field.text("name")),
+            IntStream.range(0, measures).mapToObj(m -> "m" + m).toList());
     return new ResultBlock(
-        heading, new ResultBlock.Rows(ResultRows.of(1, rows), new BitSet()), Optional.empty());
+        heading,
+        new ResultBlock.Rows(ResultRows.of(measures, rows), new BitSet()),
+        Optional.empty());
   }
 }

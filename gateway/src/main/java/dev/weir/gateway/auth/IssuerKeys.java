@@ -7,6 +7,7 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.proc.SecurityContext;
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.DaemonThreads;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
@@ -44,7 +45,7 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
   private final Object origin;
   private final Callable<JWKSet> reader;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(IssuerKeys::daemon);
+      Executors.newSingleThreadScheduledExecutor(new DaemonThreads("weir-keys"));
 
   private volatile JWKSet current;
   private CompletableFuture<Void> nextRead;
@@ -58,12 +59,6 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
     this.reader = reader;
     current = first.toPublicJWKSet();
     thread.scheduleWithFixedDelay(this::readSoon, 0, period.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "weir-keys");
-    thread.setDaemon(true);
-    return thread;
   }
 
   static JWKSet fetch(URI url) throws IOException, ParseException {

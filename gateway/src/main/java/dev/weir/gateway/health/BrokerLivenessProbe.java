@@ -4,7 +4,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
-import dev.weir.kafka.log.ProbeClient;
+import dev.weir.kafka.probe.ProbeClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.weir.gateway.health;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import dev.weir.engine.NodeNote;
-import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
+import dev.weir.engine.status.NodeNote;
+import dev.weir.engine.status.NodeStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,7 +1,7 @@
 package dev.weir.gateway.health;
 
 import dev.weir.engine.Metric;
-import dev.weir.gateway.store.UnusedEvents;
+import dev.weir.gateway.totals.UnusedEvents;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;

@@ -2,10 +2,10 @@ package dev.weir.gateway.health;
 
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.UnanswerableException;
-import dev.weir.gateway.store.WindowCountsByCertainty;
-import dev.weir.gateway.store.WindowResult;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -47,12 +47,12 @@ public final class JobHealth {
 
   public HealthEvidence evidence() {
     long nowMs = clock.getAsLong();
-    ResultSchedule schedule = store.schedule(leadQuery());
+    ResultSchedule schedule = store.versions().schedule(leadQuery());
     long lagMs =
         schedule.latenessMs() + 2 * Math.max(0, schedule.slideMs() - store.job().windowLengthMs());
     return new HealthEvidence(
         nowMs,
-        store.jobChangedMs(),
+        store.versions().changedMs(),
         current.getAsBoolean(),
         cluster.kafka(),
         cluster.members(nowMs),
@@ -82,7 +82,8 @@ public final class JobHealth {
   private Map<String, RecentUnusedEvents> unused() {
     Map<String, RecentUnusedEvents> byQuery = new TreeMap<>();
     for (Query query : store.job().queries()) {
-      long spanMs = Math.max(RecentUnusedEvents.SPAN_MS, store.schedule(query).slideMs());
+      long spanMs =
+          Math.max(RecentUnusedEvents.SPAN_MS, store.versions().schedule(query).slideMs());
       latestEndMs(query).stream()
           .flatMap(endMs -> store.held(query, endMs - spanMs).stream())
           .flatMap(window -> window.shards().stream())
@@ -101,7 +102,7 @@ public final class JobHealth {
     return latestEndMs(leadQuery())
         .map(
             toMs -> {
-              long fromMs = Math.max(store.firstPositionMs(leadQuery()), toMs - DAY_MS);
+              long fromMs = Math.max(store.versions().firstPositionMs(leadQuery()), toMs - DAY_MS);
               WindowCountsByCertainty counts = store.totals().counts(leadQuery(), fromMs, toMs);
               return new Backlog(
                   counts.estimated(),
@@ -137,7 +138,9 @@ public final class JobHealth {
   private WindowHealth of(WindowResult window) {
     return new WindowHealth(
         window.endMs(),
-        window.committedMs() - window.endMs() - store.schedule(window.query()).latenessMs(),
+        window.committedMs()
+            - window.endMs()
+            - store.versions().schedule(window.query()).latenessMs(),
         window.late(),
         window.sum(result -> result.summary().events()),
         window.sum(result -> result.rows().size()),

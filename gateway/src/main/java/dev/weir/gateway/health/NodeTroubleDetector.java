@@ -7,7 +7,7 @@ import static dev.weir.gateway.health.TroubleFigureFormatter.named;
 import static dev.weir.gateway.health.TroubleFigureFormatter.percent;
 import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
 
-import dev.weir.engine.NodeStatus;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.gateway.health.ClusterState.Member;
 import dev.weir.gateway.health.Trouble.Cause;
 import dev.weir.gateway.health.Trouble.Severity;

@@ -4,7 +4,7 @@ import static dev.weir.gateway.health.TroubleFigureFormatter.percent;
 import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
 
 import dev.weir.engine.result.ShardWindowRecord;
-import dev.weir.gateway.store.UnusedEvents;
+import dev.weir.gateway.totals.UnusedEvents;
 import java.util.Optional;
 
 /**

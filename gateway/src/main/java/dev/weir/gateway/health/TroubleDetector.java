@@ -10,6 +10,7 @@ import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.ShardAdvice;
 import dev.weir.gateway.health.Trouble.Cause;
 import dev.weir.gateway.health.Trouble.Severity;
 import dev.weir.query.KeyCheck;
@@ -400,7 +401,10 @@ public final class TroubleDetector {
                             ? " took %s."
                             : " was committed after %s, but was not seen to be readable in time.")
                         .formatted(duration(window.delayMs())),
-                advice));
+                ShardAdvice.forLateWindow(window.rows(), job.shardsOr(1), deadlineMs)
+                    .filter(any -> job.mostFrequentQuery().composition().isEmpty())
+                    .map(more -> advice + " " + more)
+                    .orElse(advice)));
       }
     }
     if (evidence.auditAlarm()) {

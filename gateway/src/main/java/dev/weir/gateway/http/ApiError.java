@@ -1,7 +1,8 @@
 package dev.weir.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.row.UnanswerableException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpHeader;

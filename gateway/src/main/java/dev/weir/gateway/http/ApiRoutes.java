@@ -82,17 +82,17 @@ record ApiRoutes(
   /** The job as it is now, unless an earlier version is asked for. */
   private Job job(QueryParameters params) {
     ResultStore store = source.store();
-    int current = store.jobVersion();
+    int current = store.versions().current();
     String asked = params.one("job_version").orElse(Integer.toString(current));
     if (!asked.matches("[1-9][0-9]{0,8}") || Integer.parseInt(asked) > current) {
       throw ApiError.badRequest("Make 'job_version' a number from 1 to " + current + ".");
     }
-    return store.job(Integer.parseInt(asked)).orElseThrow();
+    return store.versions().job(Integer.parseInt(asked)).orElseThrow();
   }
 
   /** A client that resumes may have yet to get a removed query's last windows. */
   private void requireNotRemoved(Job job, String name) {
-    int last = source.store().lastVersionWith(name);
+    int last = source.store().versions().lastWith(name);
     if (last > 0 && job.queries().stream().noneMatch(query -> query.name().equals(name))) {
       throw new ApiError(
           410,

@@ -4,8 +4,8 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
-import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupKeyValues;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.store.ResultStore;
 import java.util.Collections;
 import java.util.Optional;
@@ -57,16 +57,19 @@ record DashboardSelection(
    * hour, so that the start seldom moves and many tabs share it.
    */
   RequestedWindowRange range(ResultStore store, long toMs) {
-    LongFunction<ResultSchedule> scheduleAt = timeMs -> store.scheduleAt(covered.query(), timeMs);
-    long firstWindowMs = store.firstPositionMs(covered.query());
+    LongFunction<ResultSchedule> scheduleAt =
+        timeMs -> store.versions().scheduleAt(covered.query(), timeMs);
+    long firstWindowMs = store.versions().firstPositionMs(covered.query());
     RequestedWindowRange asked = period.within(firstWindowMs, toMs, scheduleAt);
     if (asked.clipped() || !period.slides()) {
       return asked;
     }
     // A window that straddles a quarter of an hour belongs to the one in which it starts.
     long quarters =
-        (asked.fromMs() - store.schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS + 1;
-    long lastQuarters = (toMs - store.schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS;
+        (asked.fromMs() - store.versions().schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS
+            + 1;
+    long lastQuarters =
+        (toMs - store.versions().schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS;
     long startMs = Math.min(quarters, lastQuarters) * QUARTER_HOUR_MS;
     return new RequestedWindowRange(
         Math.max(firstWindowMs, scheduleAt.apply(startMs).roundUp(startMs)), toMs, false);

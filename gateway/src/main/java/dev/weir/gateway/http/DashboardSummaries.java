@@ -1,9 +1,10 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.limit.FairShareResourceLimiter;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.UnanswerableException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -69,7 +70,7 @@ final class DashboardSummaries {
     Query query = view.covered().query();
     Key key =
         new Key(
-            store.keyOf(query),
+            store.versions().keyOf(query),
             Optional.of(view.covered().filter()).filter(all -> all.allowedAt(0).isEmpty()),
             range.fromMs(),
             Optional.of(range.toMs()).filter(endMs -> endMs < toMs),
@@ -82,7 +83,8 @@ final class DashboardSummaries {
       return CompletableFuture.failedFuture(
           ApiError.tooMany("This gateway follows too many different periods. Try another."));
     }
-    period.unusedAfterMs = System.currentTimeMillis() + 3 * store.schedule(query).slideMs();
+    period.unusedAfterMs =
+        System.currentTimeMillis() + 3 * store.versions().schedule(query).slideMs();
     if (toMs > period.wantedToMs) {
       period.wantedToMs = toMs;
       Optional<PeriodSummary> last =

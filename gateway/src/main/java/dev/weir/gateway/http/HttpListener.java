@@ -1,6 +1,8 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.gateway.limit.ConnectionLimiter;
+import dev.weir.gateway.limit.HeaderCountLimit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.SelectableChannel;

@@ -6,7 +6,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
-import dev.weir.engine.NodeNote;
+import dev.weir.engine.status.NodeNote;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
@@ -18,7 +18,7 @@ import dev.weir.gateway.health.RecentWindowCloses;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.WindowHealth;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.TotalsRules;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -85,8 +85,8 @@ final class JobAndClusterResponses {
         job.namespace(),
         job.windowLengthMs(),
         store.firstWindowMs(),
-        store.jobVersion(),
-        store.jobChangedMs(),
+        store.versions().current(),
+        store.versions().changedMs(),
         store.shards(),
         access.operator(),
         demo && access.operator(),
@@ -167,7 +167,8 @@ final class JobAndClusterResponses {
     JobHealth health = source.health();
     HealthEvidence evidence = health.evidence();
     long deadlineMs = source.store().job().deadlineMs();
-    ResultSchedule schedule = source.store().schedule(source.store().job().mostFrequentQuery());
+    ResultSchedule schedule =
+        source.store().versions().schedule(source.store().job().mostFrequentQuery());
     long lastEndMs =
         evidence.windows().stream()
             .mapToLong(WindowHealth::windowEnd)

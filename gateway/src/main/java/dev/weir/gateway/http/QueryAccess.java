@@ -5,8 +5,8 @@ import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.TopN;
 import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.WindowResult;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,8 +35,8 @@ final class QueryAccess {
     if (access.readsEveryGroup()) {
       return;
     }
-    for (Query then : store.otherVersionsDuring(query, fromMs, toMs)) {
-      Optional<String> why = whyNot(store.jobOf(then), then, access);
+    for (Query then : store.versions().othersDuring(query, fromMs, toMs)) {
+      Optional<String> why = whyNot(store.versions().jobOf(then), then, access);
       if (why.isPresent()) {
         throw ApiError.forbidden(
             "This time draws on another version of the job, so choose another. In that version: "

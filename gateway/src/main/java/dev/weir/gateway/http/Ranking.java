@@ -1,10 +1,10 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.RangeContributions;
+import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.RangeTotals.Sum;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.RangeContributions;
 import java.util.List;
 
 /**

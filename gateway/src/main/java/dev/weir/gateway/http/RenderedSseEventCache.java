@@ -1,10 +1,11 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.StreamCursors;
-import dev.weir.gateway.store.WindowResult;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -67,7 +68,7 @@ final class RenderedSseEventCache {
   /** As {@link StreamCursors#next} answered since the last {@link #forget}. */
   Optional<Event> after(ResultsCursor cursor, AuthorizedGroupFilter selection) {
     Map<ResultsCursor, Optional<Event>> known =
-        byQuery.computeIfAbsent(store.keyOf(selection.query()), name -> new HashMap<>());
+        byQuery.computeIfAbsent(store.versions().keyOf(selection.query()), name -> new HashMap<>());
     return known.computeIfAbsent(
         cursor,
         from ->

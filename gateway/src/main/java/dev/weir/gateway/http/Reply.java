@@ -1,5 +1,7 @@
 package dev.weir.gateway.http;
 
+import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.limit.FairShareResponseSender;
 import dev.weir.kafka.JsonRecords;
 import java.nio.ByteBuffer;
 import org.eclipse.jetty.http.HttpHeader;

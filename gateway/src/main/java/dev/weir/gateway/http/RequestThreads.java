@@ -1,6 +1,7 @@
 package dev.weir.gateway.http;
 
-import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.gateway.limit.FairRequestExecutor;
+import dev.weir.gateway.row.UnanswerableException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -5,12 +5,13 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.CoverageAudit;
-import dev.weir.gateway.store.CumulativeSeries;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.TotalsRules;
-import dev.weir.gateway.store.WindowResult;
+import dev.weir.gateway.totals.CumulativeSeries;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
@@ -82,7 +83,7 @@ final class ResultsApi {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     RequestedWindowRange range = resolve(asked, query);
-    if (csv.isPresent() && !store.isUniform(query, range.fromMs(), range.toMs())) {
+    if (csv.isPresent() && !store.versions().isUniform(query, range.fromMs(), range.toMs())) {
       throw ApiError.badRequest(
           "The query's measures were changed within this range, and CSV has one header. Shorten the range, or ask for JSON.");
     }
@@ -195,7 +196,7 @@ final class ResultsApi {
       return new TotalsResponse(
           query,
           part,
-          part.clipped() && store.beganWithAChange(query),
+          part.clipped() && store.versions().beganWithAChange(query),
           part.toMs() < range.toMs() ? 0 : staleMs(asked, range, query),
           sum.counts(),
           ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
@@ -234,7 +235,7 @@ final class ResultsApi {
 
   private long stepMs(Query query, Optional<String> step, long usualMs) {
     return Math.max(
-        store.schedule(query).slideMs(),
+        store.versions().schedule(query).slideMs(),
         step.map(text -> RequestedWindowRange.durationMs("step", text)).orElse(usualMs));
   }
 
@@ -249,7 +250,7 @@ final class ResultsApi {
     long atMs = range.fromMs();
     do {
       long endMs = asked.endOfStep(atMs, stepMs);
-      atMs = Math.min(range.toMs(), store.scheduleAt(query, endMs).roundUp(endMs));
+      atMs = Math.min(range.toMs(), store.versions().scheduleAt(query, endMs).roundUp(endMs));
       boundsMs.add(atMs);
     } while (atMs < range.toMs());
     return boundsMs;
@@ -277,12 +278,12 @@ final class ResultsApi {
   }
 
   private long overdueMs(Query query, long lastEndMs) {
-    ResultSchedule schedule = store.scheduleAt(query, lastEndMs);
+    ResultSchedule schedule = store.versions().scheduleAt(query, lastEndMs);
     return Math.max(0, nowMs - schedule.dueMs(lastEndMs + schedule.slideMs()));
   }
 
   private List<String> totalled(Query query) {
-    TotalsRules rules = store.rulesOfSaved(store.keyOf(query));
+    TotalsRules rules = store.versions().rulesOfSaved(store.versions().keyOf(query));
     if (rules.names().isEmpty()) {
       throw ApiError.badRequest(rules.whyNone());
     }
@@ -348,15 +349,15 @@ final class ResultsApi {
   private RequestedWindowRange resolve(RequestedWindowRange.Asked asked, Query query) {
     RequestedWindowRange range =
         asked.within(
-            store.firstPositionMs(query),
+            store.versions().firstPositionMs(query),
             store.latestEndMs(query).orElseThrow(ResultsApi::noResultsYet),
-            timeMs -> store.scheduleAt(query, timeMs));
+            timeMs -> store.versions().scheduleAt(query, timeMs));
     QueryAccess.requireDuring(store, query, access, range.fromMs(), range.toMs());
     return range;
   }
 
   private long windowsIn(RequestedWindowRange range, Query query) {
-    return store.windowsIn(query, range.fromMs(), range.toMs());
+    return store.versions().windowsIn(query, range.fromMs(), range.toMs());
   }
 
   private static ApiError noResultsYet() {

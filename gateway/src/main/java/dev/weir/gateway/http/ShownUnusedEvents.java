@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Job;
-import dev.weir.gateway.store.UnusedEvents;
+import dev.weir.gateway.totals.UnusedEvents;
 
 /**
  * What one caller is told of the events that a range may lack.

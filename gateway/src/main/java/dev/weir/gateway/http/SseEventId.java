@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
+import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,7 +41,8 @@ record SseEventId(ResultsCursor cursor, long asOfMs) {
     }
     try {
       return new SseEventId(
-          ResultsCursor.parse(id.group(2), store.shardCounts()), Long.parseLong(id.group(3)));
+          ResultsCursor.parse(id.group(2), store.versions().shardCounts()),
+          Long.parseLong(id.group(3)));
     } catch (IllegalArgumentException e) {
       throw ApiError.badRequest("Last-Event-ID has been altered." + advice);
     }

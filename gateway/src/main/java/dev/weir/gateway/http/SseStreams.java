@@ -2,10 +2,13 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
 import dev.weir.engine.Metric;
+import dev.weir.gateway.limit.ConnectionLimiter;
+import dev.weir.gateway.limit.FairShareResourceLimiter;
+import dev.weir.gateway.limit.FairShareResponseSender;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.StreamCursors;
-import dev.weir.gateway.store.TotalsRules;
-import dev.weir.gateway.store.WindowResult;
+import dev.weir.gateway.totals.TotalsRules;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -64,7 +67,8 @@ final class SseStreams implements AutoCloseable {
   /** The same, with summaries if the query has totals. */
   void subscribe(DashboardSelection view, FairShareResponseSender channel) {
     boolean totalled =
-        !new TotalsRules(source.store().jobOf(view.covered().query()), view.covered().query())
+        !new TotalsRules(
+                source.store().versions().jobOf(view.covered().query()), view.covered().query())
             .measures()
             .isEmpty();
     var dashboard = Optional.of(new SseSubscriber.Dashboard(view, summaries));

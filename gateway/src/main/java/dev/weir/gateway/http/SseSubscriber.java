@@ -1,9 +1,12 @@
 package dev.weir.gateway.http;
 
+import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.limit.ConnectionLimiter;
+import dev.weir.gateway.limit.FairShareResponseSender;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.StreamCursors;
-import dev.weir.gateway.store.UnanswerableException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -64,7 +67,7 @@ final class SseSubscriber {
     this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
-    jobVersionAtStart = store.jobVersion();
+    jobVersionAtStart = store.versions().current();
     clearingsAtStart = store.clearings();
     this.isSigned = isSigned;
     this.channel = channel;
@@ -118,8 +121,8 @@ final class SseSubscriber {
     }
     // Looked at first, so that the query's last window is sure to be sent before the end.
     boolean isOutdated =
-        store.isOver(selection.query())
-            || (dashboard.isPresent() && store.jobVersion() != jobVersionAtStart);
+        store.versions().isOver(selection.query())
+            || (dashboard.isPresent() && store.versions().current() != jobVersionAtStart);
     if (sendNext() || sendSummary()) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.weir.gateway.http;
 
+import dev.weir.gateway.limit.ChunkedBody;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

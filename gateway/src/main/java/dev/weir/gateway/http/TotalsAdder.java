@@ -2,15 +2,15 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.BreakdownTotals;
-import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.RangeTotals.Sum;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.TotalsOfWholes;
-import dev.weir.gateway.store.UnusedEvents;
-import dev.weir.gateway.store.WindowCountsByCertainty;
+import dev.weir.gateway.totals.BreakdownTotals;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.TotalsOfWholes;
+import dev.weir.gateway.totals.UnusedEvents;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.List;
 import java.util.Optional;
 
@@ -67,7 +67,7 @@ record TotalsAdder(
         || by.length == 0
         || !totals.windowsSuffice(whole, range.fromMs(), range.toMs())
         || !totals.windowsSuffice(query, range.fromMs(), range.toMs())
-        || store.firstPositionMs(whole) > range.fromMs()) {
+        || store.versions().firstPositionMs(whole) > range.fromMs()) {
       return Optional.empty();
     }
     requireMemory(by);
@@ -109,7 +109,7 @@ record TotalsAdder(
     Query query = selection.query();
     return TotalsOfWholes.of(job, whole, query, filter, by)
         .filter(any -> windowsOf(whole) == windowsOf(query))
-        .filter(any -> store.isUniform(whole, range.fromMs(), range.toMs()))
+        .filter(any -> store.versions().isUniform(whole, range.fromMs(), range.toMs()))
         .filter(any -> !countsOf(query).areAllExact());
   }
 
@@ -133,6 +133,6 @@ record TotalsAdder(
   }
 
   private long windowsOf(Query query) {
-    return store.windowsIn(query, range.fromMs(), range.toMs());
+    return store.versions().windowsIn(query, range.fromMs(), range.toMs());
   }
 }

@@ -3,9 +3,9 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
-import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.totals.GroupTotal;
 import java.util.List;
 
 /** The totals that the API gives a caller who may read everything, for checking them offline. */

@@ -1,9 +1,9 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
-import dev.weir.gateway.store.GroupKeyValues;
-import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.KeyEstimates;
+import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.KeyEstimates;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;

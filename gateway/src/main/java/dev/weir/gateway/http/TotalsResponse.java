@@ -2,8 +2,8 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.WindowCountsByCertainty;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.List;
 
 /**

@@ -1,12 +1,12 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.failover.AwaitedReceipts;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.follow.TopicTailer;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.follow.BatchFollower;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class CommittedResultReader {
   /** Room for a broker's clock that is being corrected. */
   private static final long SLACK_MS = 200;
 
-  /** A batch's stamp, and the {@link TopicTailer#nowMs} at which it came. */
+  /** A batch's stamp, and the {@link BatchFollower#nowMs} at which it came. */
   private record Arrival(long stampMs, long atMs) {}
 
   private final ResultReaderFactory readers;
@@ -71,7 +71,7 @@ final class CommittedResultReader {
   void take(FetchedBatch batch, int shard, LongPredicate wanted) {
     PartitionTransactions open = shards.get(shard);
     open.receipts().logReached(batch.timestampMs());
-    lastBatches[shard] = new Arrival(batch.timestampMs(), TopicTailer.nowMs());
+    lastBatches[shard] = new Arrival(batch.timestampMs(), BatchFollower.nowMs());
     if (batch.isAbortMarker()) {
       open.abort(batch.producerId());
     } else if (batch.isMarker()) {
@@ -90,7 +90,7 @@ final class CommittedResultReader {
     if (!open.awaitsReceipts()) {
       awaitingSinceMs[shard] = Long.MAX_VALUE;
     } else if (!free.isEmpty() || awaitingSinceMs[shard] == Long.MAX_VALUE) {
-      awaitingSinceMs[shard] = TopicTailer.nowMs();
+      awaitingSinceMs[shard] = BatchFollower.nowMs();
     }
     if (!free.isEmpty()) {
       onCommit.accept(free);
@@ -101,18 +101,18 @@ final class CommittedResultReader {
    * Gives up on the receipts that can no longer be stamped in time, as when every merger is dead.
    * Call after each poll. The leader's clock has run at least as long as its log has been silent.
    */
-  void expireReceipts(TopicTailer tailer) {
+  void expireReceipts(BatchFollower follower) {
     for (int shard = 0; shard < starts.length; shard++) {
       Arrival last = lastBatches[shard];
-      if (shards.get(shard).awaitsReceipts() && TopicTailer.nowMs() - last.atMs > SLACK_MS) {
-        long silentMs = tailer.exhaustedAsOfMs(shard) - last.atMs;
+      if (shards.get(shard).awaitsReceipts() && BatchFollower.nowMs() - last.atMs > SLACK_MS) {
+        long silentMs = follower.exhaustedAsOfMs(shard) - last.atMs;
         shards.get(shard).receipts().logReached(last.stampMs + silentMs - SLACK_MS);
         release(shard);
       }
     }
   }
 
-  /** Since when, by {@link TopicTailer#nowMs}, a result has awaited its receipt; or never. */
+  /** Since when, by {@link BatchFollower#nowMs}, a result has awaited its receipt; or never. */
   long awaitingSinceMs() {
     return Arrays.stream(awaitingSinceMs).min().orElseThrow();
   }
@@ -148,8 +148,8 @@ final class CommittedResultReader {
   }
 
   private void warn(long offset, int shard, String trouble) {
-    if (TopicTailer.nowMs() >= warnAtMs) {
-      warnAtMs = TopicTailer.nowMs() + WARN_EVERY_MS;
+    if (BatchFollower.nowMs() >= warnAtMs) {
+      warnAtMs = BatchFollower.nowMs() + WARN_EVERY_MS;
       LOG.warn(
           "Skipping offset {} of {}-{}, which {}. Let only Weir's nodes write to that topic.",
           offset,

@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
-import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.kafka.follow.BatchFollower;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
@@ -28,7 +28,7 @@ final class CorrectionReader implements AutoCloseable {
   private final List<ShardResult> news = new ArrayList<>();
 
   /** Null until it is needed, and after a failure. */
-  private TopicTailer tail;
+  private BatchFollower tail;
 
   private long waitsUntilMs;
 
@@ -50,7 +50,7 @@ final class CorrectionReader implements AutoCloseable {
         open();
       }
       for (boolean more = tail != null; more; more = isCatchingUp()) {
-        tail.poll(shard -> true, isCatchingUp() ? TopicTailer.WAIT_MS : 0);
+        tail.poll(shard -> true, isCatchingUp() ? BatchFollower.WAIT_MS : 0);
         while (!news.isEmpty()) {
           receiver.take(news.remove(0));
         }
@@ -69,7 +69,7 @@ final class CorrectionReader implements AutoCloseable {
   }
 
   private boolean isCatchingUp() {
-    return tail.completeAsOfMs() == 0 && TopicTailer.nowMs() < waitsUntilMs;
+    return tail.completeAsOfMs() == 0 && BatchFollower.nowMs() < waitsUntilMs;
   }
 
   private void open() {
@@ -78,8 +78,8 @@ final class CorrectionReader implements AutoCloseable {
       long[] positions =
           new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs(), resumeMs);
       var reader = readers.open(ResultTopic.CORRECTIONS, positions, news::addAll);
-      tail = new TopicTailer(kafka, topic, positions, reader::take);
-      waitsUntilMs = TopicTailer.nowMs() + PATIENCE_MS;
+      tail = new BatchFollower(kafka, topic, positions, reader::take);
+      waitsUntilMs = BatchFollower.nowMs() + PATIENCE_MS;
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
+import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.follow.TopicTailer;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.follow.BatchFollower;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -68,7 +68,7 @@ final class HistoryBackfill implements RetryingThread.Work {
   @Override
   public void run() throws InterruptedException {
     try (Admin admin = kafka.admin();
-        TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
+        BatchFollower tail = new BatchFollower(kafka, topic, positions, this::take)) {
       OffsetsByTime offsets = new OffsetsByTime(admin, topic, store.shards());
       while (store.rebuilding()) {
         long fromMs = loadedFromMs - STEP_MS;
@@ -87,7 +87,7 @@ final class HistoryBackfill implements RetryingThread.Work {
                 results -> results.forEach(each -> OldData.readFor(() -> store.add(each))));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           RetryingThread.stopIfClosed();
-          tail.poll(this::unfinished, TopicTailer.WAIT_MS);
+          tail.poll(this::unfinished, BatchFollower.WAIT_MS);
           resultReader.expireReceipts(tail);
         }
         store.loaded(resultReader.wholeAfter(), last ? 0 : fromMs);

@@ -1,12 +1,12 @@
 package dev.weir.gateway.log;
 
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.EvictedRowReader;
-import dev.weir.gateway.store.ResultLocation;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.follow.TopicTailer;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.follow.BatchFollower;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +43,7 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
     /** For each shard, by last offset. */
     private final List<NavigableMap<Long, ResultLocation>> wanted = new ArrayList<>();
 
-    private long progressMs = TopicTailer.nowMs();
+    private long progressMs = BatchFollower.nowMs();
 
     Pass(ResultTopic source, List<ResultLocation> locations, Consumer<ShardResult> found) {
       topic = readers.nameOf(source);
@@ -53,13 +53,13 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
     }
 
     void run() {
-      try (TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
+      try (BatchFollower tail = new BatchFollower(kafka, topic, positions, this::take)) {
         while (IntStream.range(0, shards).anyMatch(this::unfinished)) {
-          if (TopicTailer.nowMs() - progressMs > PATIENCE_MS) {
+          if (BatchFollower.nowMs() - progressMs > PATIENCE_MS) {
             throw new TimeoutException("No answer from the leader of " + topic);
           }
           Arrays.setAll(positions, this::skipAhead);
-          tail.poll(this::unfinished, TopicTailer.WAIT_MS);
+          tail.poll(this::unfinished, BatchFollower.WAIT_MS);
           resultReader.expireReceipts(tail);
         }
       } catch (OffsetOutOfRangeException deleted) {
@@ -80,7 +80,7 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
     }
 
     private void take(FetchedBatch batch, int shard) {
-      progressMs = TopicTailer.nowMs();
+      progressMs = BatchFollower.nowMs();
       if (batch.isMarker()
           || !resultReader.isIdle(shard)
           || overlaps(shard, batch.baseOffset(), batch.nextOffset())) {

@@ -1,15 +1,15 @@
 package dev.weir.gateway.log;
 
 import dev.weir.engine.JobHistoryFollower;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.LastEpochs;
-import dev.weir.kafka.follow.TopicTailer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -123,7 +123,7 @@ final class LiveResultFollower implements AutoCloseable {
 
   /** Whether the store was lately seen to hold the end of the results topic. */
   boolean current() {
-    return currentAsOfMs > 0 && TopicTailer.nowMs() - currentAsOfMs < STALE_MS;
+    return currentAsOfMs > 0 && BatchFollower.nowMs() - currentAsOfMs < STALE_MS;
   }
 
   /** Whether results or recounts were to be read at an offset that their topic does not have. */
@@ -145,28 +145,28 @@ final class LiveResultFollower implements AutoCloseable {
         resultReader = readers.open(ResultTopic.RESULTS, positions, this::add);
       }
     }
-    try (TopicTailer results =
-        new TopicTailer(kafka, topics.results(), positions, epochs, resultReader::take)) {
+    try (BatchFollower results =
+        new BatchFollower(kafka, topics.results(), positions, epochs, resultReader::take)) {
       while (true) {
         RetryingThread.stopIfClosed();
-        results.poll(shard -> true, TopicTailer.WAIT_MS);
+        results.poll(shard -> true, BatchFollower.WAIT_MS);
         noteProgress(results);
 
         readers.catchUp();
-        if (TopicTailer.nowMs() - lastWindowAtMs > DELIVERY_MS) {
+        if (BatchFollower.nowMs() - lastWindowAtMs > DELIVERY_MS) {
           store.tidy();
         }
       }
     }
   }
 
-  private void noteProgress(TopicTailer results) {
+  private void noteProgress(BatchFollower results) {
     resultReader.expireReceipts(results);
     store.resultsSettled(resultReader.settledBefore(positions));
     long completeAsOfMs = results.completeAsOfMs();
     if (completeAsOfMs > 0) {
       failures.succeeded();
-      firstAtEndMs = firstAtEndMs == 0 ? TopicTailer.nowMs() : firstAtEndMs;
+      firstAtEndMs = firstAtEndMs == 0 ? BatchFollower.nowMs() : firstAtEndMs;
     }
     long awaitingSinceMs = resultReader.awaitingSinceMs();
     if (!hasCaughtUp) {
@@ -183,7 +183,7 @@ final class LiveResultFollower implements AutoCloseable {
   }
 
   private void restore(Admin admin) {
-    long beganMs = TopicTailer.nowMs();
+    long beganMs = BatchFollower.nowMs();
     try {
       store.archive().setWritten(rollups.readIndexInto(store.archive()));
     } catch (AuthorizationException e) {
@@ -196,7 +196,7 @@ final class LiveResultFollower implements AutoCloseable {
     sums = topic;
     if (restored) {
       LOG.info(
-          "Loaded the day's sums from {} in {} ms", topics.sums(), TopicTailer.nowMs() - beganMs);
+          "Loaded the day's sums from {} in {} ms", topics.sums(), BatchFollower.nowMs() - beganMs);
     }
   }
 
@@ -206,7 +206,7 @@ final class LiveResultFollower implements AutoCloseable {
       completed |= OldData.readFor(() -> store.add(result));
     }
     if (completed) {
-      lastWindowAtMs = TopicTailer.nowMs();
+      lastWindowAtMs = BatchFollower.nowMs();
       onWindow.run();
     }
   }
@@ -230,7 +230,7 @@ final class LiveResultFollower implements AutoCloseable {
 
   private void mergeRuns() throws InterruptedException {
     while (true) {
-      Thread.sleep(store.ready() && store.totals().mergeNextRun() ? 0 : TopicTailer.WAIT_MS);
+      Thread.sleep(store.ready() && store.totals().mergeNextRun() ? 0 : BatchFollower.WAIT_MS);
     }
   }
 

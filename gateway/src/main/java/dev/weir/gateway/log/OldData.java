@@ -1,9 +1,9 @@
 package dev.weir.gateway.log;
 
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.UnanswerableException;
-import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.kafka.follow.BatchFollower;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InterruptException;
@@ -49,7 +49,7 @@ public final class OldData {
 
   private static void pause() {
     try {
-      Thread.sleep(TopicTailer.WAIT_MS);
+      Thread.sleep(BatchFollower.WAIT_MS);
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }

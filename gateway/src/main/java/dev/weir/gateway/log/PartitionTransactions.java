@@ -1,7 +1,7 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.failover.AwaitedReceipts;
-import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.row.ShardResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

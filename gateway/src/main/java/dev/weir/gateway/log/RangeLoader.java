@@ -5,14 +5,14 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.WindowCountsByCertainty;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.kafka.follow.BatchFollower;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -60,7 +60,7 @@ public final class RangeLoader {
     rollups = new RollupTopics(kafka, topics, history.first().id());
     fromMs = query.isInEventTime() ? quarterOfOldestOpenAt(range.fromMs()) : range.fromMs();
     // Only the next window tells whether the last one lacks stragglers.
-    long nextEndMs = range.toMs() + store.scheduleAt(query, range.toMs()).slideMs();
+    long nextEndMs = range.toMs() + store.versions().scheduleAt(query, range.toMs()).slideMs();
     toMs = query.isInEventTime() ? Math.max(nextEndMs, endOfNextToClose()) : nextEndMs;
   }
 
@@ -69,7 +69,7 @@ public final class RangeLoader {
    * quarter of an hour, of which Kafka may have only the summary.
    */
   private long quarterOfOldestOpenAt(long timeMs) {
-    ResultSchedule schedule = store.scheduleAt(query, timeMs);
+    ResultSchedule schedule = store.versions().scheduleAt(query, timeMs);
     long oldestMs = roundUp(timeMs - schedule.latenessMs() - schedule.slideMs() + 1);
     return roundUp(WindowArithmetic.floor(oldestMs, STEP_MS));
   }
@@ -79,7 +79,7 @@ public final class RangeLoader {
     try (Admin admin = kafka.admin()) {
       long newestMs =
           new OffsetsByTime(admin, readers.nameOf(ResultTopic.RESULTS), store.shards()).newestMs();
-      return roundUp(newestMs - store.scheduleAt(query, newestMs).latenessMs());
+      return roundUp(newestMs - store.versions().scheduleAt(query, newestMs).latenessMs());
     }
   }
 
@@ -132,7 +132,7 @@ public final class RangeLoader {
   }
 
   private long roundUp(long timeMs) {
-    return store.scheduleAt(query, timeMs).roundUp(timeMs);
+    return store.versions().scheduleAt(query, timeMs).roundUp(timeMs);
   }
 
   private WindowCountsByCertainty countsOf(long startMs, long endMs) {
@@ -146,24 +146,25 @@ public final class RangeLoader {
     try (Admin admin = kafka.admin()) {
       positions = new OffsetsByTime(admin, readers.nameOf(topic), store.shards()).at(sinceMs);
     }
-    long waitMs = store.scheduleAt(query, toMs - 1).dueMs(toMs) - System.currentTimeMillis();
+    long waitMs =
+        store.versions().scheduleAt(query, toMs - 1).dueMs(toMs) - System.currentTimeMillis();
     long untilMs =
-        TopicTailer.nowMs()
+        BatchFollower.nowMs()
             + (topic == ResultTopic.RESULTS && waitMs < MOST_WAIT_MS ? Math.max(0, waitMs) : 0);
     reachedMs = 0;
     usefulMs = Long.MAX_VALUE;
     CommittedResultReader reader =
         readers.wantingWindowsAfter(sinceMs).open(topic, positions, all -> all.forEach(this::add));
-    try (TopicTailer tail =
-        new TopicTailer(kafka, readers.nameOf(topic), positions, reader::take)) {
-      long heardMs = TopicTailer.nowMs();
+    try (BatchFollower tail =
+        new BatchFollower(kafka, readers.nameOf(topic), positions, reader::take)) {
+      long heardMs = BatchFollower.nowMs();
       while (wantsMore.getAsBoolean() && reachedMs - usefulMs < patienceMs) {
         long[] before = positions.clone();
-        tail.poll(shard -> true, TopicTailer.WAIT_MS);
+        tail.poll(shard -> true, BatchFollower.WAIT_MS);
         reader.expireReceipts(tail);
-        heardMs = Arrays.equals(before, positions) ? heardMs : TopicTailer.nowMs();
+        heardMs = Arrays.equals(before, positions) ? heardMs : BatchFollower.nowMs();
         if ((tail.completeAsOfMs() >= untilMs && !reader.holdsAny())
-            || TopicTailer.nowMs() - Math.max(heardMs, untilMs) > SILENCE_MS) {
+            || BatchFollower.nowMs() - Math.max(heardMs, untilMs) > SILENCE_MS) {
           return true;
         }
       }

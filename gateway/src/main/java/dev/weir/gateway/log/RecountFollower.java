@@ -1,12 +1,12 @@
 package dev.weir.gateway.log;
 
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ResultsCursor;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.LastEpochs;
-import dev.weir.kafka.follow.TopicTailer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -86,7 +86,8 @@ final class RecountFollower implements RetryingThread.Work {
       positions = start();
       resultReader = readers.open(ResultTopic.RECOUNTS, positions, all -> all.forEach(this::queue));
     }
-    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, epochs, resultReader::take);
+    try (BatchFollower tail =
+            new BatchFollower(kafka, topic, positions, epochs, resultReader::take);
         StragglerNoticeReader notices = readers.openNotices(kafka);
         CorrectionReader corrections = new CorrectionReader(kafka, store, readers, resumeMs)) {
       while (true) {
@@ -94,17 +95,17 @@ final class RecountFollower implements RetryingThread.Work {
         notices.takeNews();
         store.recountsSettled(resultReader.settledBefore(firstWaitingOffsets()));
         long[] before = positions.clone();
-        tail.poll(shard -> waiting.get(shard).isEmpty(), TopicTailer.WAIT_MS);
+        tail.poll(shard -> waiting.get(shard).isEmpty(), BatchFollower.WAIT_MS);
         for (List<Seen> window = next(tail); !window.isEmpty(); window = next(tail)) {
           add(window.stream().map(Seen::recount).toArray(ShardResult[]::new), window.get(0).atMs);
           window.forEach(seen -> waiting.get(seen.recount.shard()).remove());
         }
         if (reachedEndMs == 0 && tail.completeAsOfMs() > 0) {
-          reachedEndMs = TopicTailer.nowMs();
+          reachedEndMs = BatchFollower.nowMs();
         }
         if (hasAddedThePast()) {
           // Shards may be corrected one at a time, since a window is open until all are.
-          corrections.takeNews(each -> add(new ShardResult[] {each}, TopicTailer.nowMs()));
+          corrections.takeNews(each -> add(new ShardResult[] {each}, BatchFollower.nowMs()));
           store.expectRecounts(false);
           Thread.sleep(Arrays.equals(before, positions) ? IDLE_MS : 0);
         }
@@ -130,7 +131,7 @@ final class RecountFollower implements RetryingThread.Work {
   }
 
   private void queue(ShardResult recount) {
-    waiting.get(recount.shard()).add(new Seen(recount, TopicTailer.nowMs()));
+    waiting.get(recount.shard()).add(new Seen(recount, BatchFollower.nowMs()));
   }
 
   /**
@@ -138,7 +139,7 @@ final class RecountFollower implements RetryingThread.Work {
    * written before any is committed, so a shard that has since been read to its end has none to
    * come.
    */
-  private List<Seen> next(TopicTailer tail) {
+  private List<Seen> next(BatchFollower tail) {
     List<Seen> heads =
         waiting.stream()
             .map(Queue::peek)

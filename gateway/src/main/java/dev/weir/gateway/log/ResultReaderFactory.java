@@ -3,12 +3,12 @@ package dev.weir.gateway.log;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultTopic;
-import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -51,7 +51,7 @@ final class ResultReaderFactory {
   /** For the transaction that begins with a batch; empty if it names no version of the job. */
   Optional<ShardResultParser> parserFor(FetchedBatch batch, ResultTopic topic, int shard) {
     int version = batch.jobVersion();
-    if (version > store.jobVersions()) {
+    if (version > store.versions().count()) {
       history.covering(version);
       catchUp();
     }
@@ -61,6 +61,7 @@ final class ResultReaderFactory {
             ? Math.max(LEAST_RECOUNT_BYTES, store.room().dayBytes() / store.shards())
             : Long.MAX_VALUE;
     return store
+        .versions()
         .job(version)
         .map(
             job ->
@@ -76,7 +77,7 @@ final class ResultReaderFactory {
   /** Tells the store of the versions that the node has heard of. */
   void catchUp() {
     JobHistory known = history.get();
-    for (int next = store.jobVersions(); next < known.versions().size(); next++) {
+    for (int next = store.versions().count(); next < known.versions().size(); next++) {
       JobManifest version = known.versions().get(next);
       store.addJobVersion(version.jobVersion(), known.outline(version), version.firstWindowMs());
     }

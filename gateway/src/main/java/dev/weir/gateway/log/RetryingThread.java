@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.RepeatedFailure;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -25,8 +26,7 @@ final class RetryingThread implements AutoCloseable {
 
   RetryingThread(String name, RepeatedFailure failures, Work work) {
     this.failures = failures;
-    thread = new Thread(() -> persist(work), name);
-    thread.setDaemon(true);
+    thread = new DaemonThreads(name).newThread(() -> persist(work));
   }
 
   void start() {

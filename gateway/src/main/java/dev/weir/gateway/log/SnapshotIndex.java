@@ -2,8 +2,8 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.store.DaySumsSnapshot;
-import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.ShardQuarterHourSums;
 import java.util.Arrays;

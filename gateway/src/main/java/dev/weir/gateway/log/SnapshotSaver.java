@@ -43,8 +43,8 @@ final class SnapshotSaver implements RetryingThread.Work {
     while (true) {
       Thread.sleep(ThreadLocalRandom.current().nextLong(MOST_PAUSE_MS / 4, MOST_PAUSE_MS));
       try (rollups) {
-        if (store.ready() && store.version() >= dueVersion) {
-          dueVersion = store.version() + worthSaving;
+        if (store.ready() && store.revision() >= dueVersion) {
+          dueVersion = store.revision() + worthSaving;
           boolean isWritten = saveQuarters();
           snapshots.save(store.snapshot(), worthSaving);
           while (isWritten && writer.saveNextDay()) {

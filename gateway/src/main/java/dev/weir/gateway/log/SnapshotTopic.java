@@ -1,8 +1,8 @@
 package dev.weir.gateway.log;
 
+import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.ShardQuarterHourSums;
 import dev.weir.gateway.table.DiskCache;
@@ -103,7 +103,7 @@ final class SnapshotTopic {
     rollups.read(
         List.copyOf(snapshotIndex.parts().values()),
         (part, bytes) ->
-            ShardQuarterHourSums.parse(bytes, store::rulesOfSaved, space)
+            ShardQuarterHourSums.parse(bytes, store.versions()::rulesOfSaved, space)
                 .filter(ShardQuarterHourSums::hasAllCounts)
                 .filter(sums -> part.equals(snapshotIndex.parts().get(sums.key())))
                 .filter(sums -> part.edition().equals(sums.edition()))

@@ -59,7 +59,7 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
       while (true) {
         ResultTopicIds found = ResultTopicIds.of(admin, topics);
         LiveResultFollower old = results;
-        boolean isRaised = Collections.max(store.shardCounts()) > store.shards();
+        boolean isRaised = Collections.max(store.versions().shardCounts()) > store.shards();
         if (old != null && (isRaised || found.replaces(origin) || old.isOutOfRange())) {
           LOG.warn(
               "The results or recounts topic {}. Reading both afresh.",

@@ -5,7 +5,11 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.ShardRows;
 import dev.weir.gateway.store.CoverageAudit.Slice;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.Arrays;
 import java.util.List;
 

@@ -2,6 +2,8 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.row.ResultsCursor;
 import java.util.List;
 
 /**

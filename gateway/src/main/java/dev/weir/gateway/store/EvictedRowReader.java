@@ -1,5 +1,7 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ShardResult;
 import java.util.List;
 import java.util.function.Consumer;
 

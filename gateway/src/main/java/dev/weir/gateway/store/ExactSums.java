@@ -5,8 +5,14 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Query;
 import dev.weir.core.sketch.Sketch;
+import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.gateway.totals.UnusedEvents;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * The sums, extremes and sketches of some aggregates over those windows of a range that have exact
- * rows, for a bill. Each method may throw an {@link UnanswerableException} that can read what it
+ * rows, for a bill. Each method may throw an {@code UnanswerableException} that can read what it
  * needs, and may then be called again. For one thread, while the store is not changing.
  */
 public final class ExactSums {

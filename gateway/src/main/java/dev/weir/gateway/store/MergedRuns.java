@@ -1,6 +1,9 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.TotalsRules;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +33,7 @@ final class MergedRuns {
 
   private static final int MOST_RUNS = 64;
 
-  /** So many periods are read from Kafka and merged at a time. */
+  /** So many periods are merged at a time, if there is room. */
   private static final int PERIODS_PER_MERGE = 32;
 
   private record Key(TotalsRules rules, long startMs) {}
@@ -38,16 +41,22 @@ final class MergedRuns {
   /**
    * @param exact the one table of exact sums, unless it has no period
    * @param inexact each period's own rollups, by its start
+   * @param isFull whether it has no room to grow, as happens when ids never come back
    */
   private record Run(
       Set<WholePeriod.Id> periods,
       List<Rollup> exact,
-      SortedMap<Long, List<List<Rollup>>> inexact) {
-    static final Run NONE = new Run(Set.of(), List.of(), Collections.emptySortedMap());
+      SortedMap<Long, List<List<Rollup>>> inexact,
+      boolean isFull) {
+    static final Run NONE = new Run(Set.of(), List.of(), Collections.emptySortedMap(), false);
 
     List<List<Rollup>> stretches() {
       return Stream.concat(Stream.of(exact), inexact.values().stream().flatMap(List::stream))
           .toList();
+    }
+
+    Run asFull() {
+      return new Run(periods, exact, inexact, true);
     }
 
     boolean isExact() {
@@ -75,7 +84,10 @@ final class MergedRuns {
     }
     Key key = new Key(rules, periods.get(0).id().startMs());
     Run run = usable(key, settled);
-    if (isGrowing && run.periods.size() < settled.size() && wanted.size() < MOST_RUNS) {
+    if (isGrowing
+        && !run.isFull
+        && run.periods.size() < settled.size()
+        && wanted.size() < MOST_RUNS) {
       wanted.put(key, settled);
     }
     periods.removeIf(period -> run.periods.contains(period.id()));
@@ -98,7 +110,7 @@ final class MergedRuns {
   }
 
   /** Makes or extends one of the runs that are wanted, and says whether there was one. */
-  boolean mergeNext(RollupArchive archive, PageSpace scratch, PageSpace space, long mostBytes) {
+  boolean mergeNext(RollupArchive archive, StoreRoom room) {
     Map.Entry<Key, List<WholePeriod>> next = takeWanted();
     if (next == null) {
       return false;
@@ -107,16 +119,19 @@ final class MergedRuns {
     Set<WholePeriod.Id> merged = run.periods;
     List<WholePeriod> more =
         next.getValue().stream().filter(each -> !merged.contains(each.id())).toList();
-    for (int from = 0; from < more.size(); from += PERIODS_PER_MERGE) {
+    for (int from = 0; from < more.size() && !run.isFull; ) {
       List<WholePeriod> some = more.subList(from, Math.min(more.size(), from + PERIODS_PER_MERGE));
-      run = extended(next.getKey().rules, run, some, archive.read(some), scratch, space);
+      List<PeriodRollups> read = archive.readFirst(some, room.fullRunBytes() - run.bytes());
+      run = extended(next.getKey().rules, run, some.subList(0, read.size()), read, room);
+      from += read.size();
     }
     LOG.debug(
         "Merged {} periods into the {} from {}",
         more.size(),
         merged.size(),
         Instant.ofEpochMilli(next.getKey().startMs));
-    put(next.getKey(), run, mostBytes);
+    put(next.getKey(), run, room.mergedRunsBytes());
+    archive.release(more.subList(0, run.periods.size() - merged.size()));
     return true;
   }
 
@@ -125,8 +140,7 @@ final class MergedRuns {
       Run run,
       List<WholePeriod> periods,
       List<PeriodRollups> rollups,
-      PageSpace scratch,
-      PageSpace space) {
+      StoreRoom room) {
     Set<WholePeriod.Id> ids = new HashSet<>(run.periods);
     SortedMap<Long, List<List<Rollup>>> inexact = new TreeMap<>(run.inexact);
     for (int index = 0; index < periods.size(); index++) {
@@ -138,8 +152,11 @@ final class MergedRuns {
               .filter(its -> !its.isEmpty())
               .toList());
     }
+    PageSpace scratch = room.disk().forPagesOf(DiskCache.Lifetime.SECONDS);
+    PageSpace space = room.disk().forPagesOf(DiskCache.Lifetime.AN_HOUR);
     Rollup exact = PeriodRollups.exactSum(rules, run.exact, rollups, scratch).merged(space);
-    return new Run(ids, List.of(exact), inexact);
+    Run longer = new Run(ids, List.of(exact), inexact, false);
+    return longer.bytes() > room.fullRunBytes() ? longer.asFull() : longer;
   }
 
   /** The one that starts last, since the others may then build on it. */

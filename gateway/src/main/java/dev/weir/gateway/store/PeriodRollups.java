@@ -3,6 +3,8 @@ package dev.weir.gateway.store;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,6 +33,10 @@ record PeriodRollups(List<Map<Certainty, Rollup>> shards) {
 
   long bytes() {
     return shards.stream().flatMap(shard -> shard.values().stream()).mapToLong(Rollup::bytes).sum();
+  }
+
+  static long bytesOf(List<PeriodRollups> periods) {
+    return periods.stream().mapToLong(PeriodRollups::bytes).sum();
   }
 
   /** One shard's rollups over several periods. */

@@ -1,6 +1,9 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
+import dev.weir.gateway.totals.WindowEvents;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

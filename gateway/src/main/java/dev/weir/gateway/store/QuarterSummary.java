@@ -4,6 +4,9 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.totals.RangeEvents;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
+import dev.weir.gateway.totals.WindowEvents;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +46,7 @@ record QuarterSummary(
         windows.lastKey(),
         all.stream().mapToLong(entry -> 1 + entry.recounts()).sum(),
         QuarterHourSums.counts(windows.values(), shards),
-        RangeEvents.of(windows.values()),
+        WindowIndexEntry.eventsOf(windows.values()),
         all.stream()
             .map(WindowIndexEntry::events)
             .reduce(WindowEvents.NONE, WindowEvents::plusUnused),

@@ -3,6 +3,15 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SourceSubset;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.ShardContribution;
+import dev.weir.gateway.totals.UnusedEvents;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -200,7 +209,7 @@ final class QueryAcrossVersions {
       Iterator<ShardResult> found = rows.at(history, best).iterator();
       for (WindowResult window : windows) {
         List<ShardResult> shards = window.shards().stream().map(any -> found.next()).toList();
-        recounted.add(WindowResult.of(history.rules(), shards).inPlaceOf(window));
+        recounted.add(history.rules().windowOf(shards).inPlaceOf(window));
       }
     }
     return recounted;

@@ -3,6 +3,8 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -51,11 +53,6 @@ final class QueryHistoryCatalog {
     open(1);
   }
 
-  /** What a query of a version is called in saved sums. */
-  static String key(String query, int jobVersion) {
-    return jobVersion == 1 ? query : query + "@" + jobVersion;
-  }
-
   /**
    * Adds the next version. Its queries are copied, since an earlier version may be the same job.
    */
@@ -88,7 +85,7 @@ final class QueryHistoryCatalog {
                   version.job,
                   query,
                   version.firstWindowMs,
-                  name -> byKey.get(key(name, number - 1)).firstEndMs());
+                  name -> byKey.get(TotalsRules.key(name, number - 1)).firstEndMs());
       var history =
           new QueryResultHistory(
               version.job,
@@ -98,9 +95,10 @@ final class QueryHistoryCatalog {
               version.firstWindowMs,
               firstEndMs,
               this);
-      String key = key(query.name(), number);
+      String key = TotalsRules.key(query.name(), number);
       int before = lastVersionWith(query.name(), number - 1);
-      QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));
+      QueryAcrossVersions earlier =
+          before == 0 ? null : lineages.get(TotalsRules.key(query.name(), before));
       byKey.put(key, history);
       keys.put(query, key);
       lineages.put(
@@ -114,7 +112,7 @@ final class QueryHistoryCatalog {
   /** The last version up to a number that has a query of this name, or 0. */
   int lastVersionWith(String name, int upTo) {
     int number = upTo;
-    while (number > 0 && !byKey.containsKey(key(name, number))) {
+    while (number > 0 && !byKey.containsKey(TotalsRules.key(name, number))) {
       number--;
     }
     return number;
@@ -164,7 +162,7 @@ final class QueryHistoryCatalog {
   /** A query object from no known version stands for the current query of that name. */
   String key(Query query) {
     String key = keys.get(query);
-    return key != null ? key : key(query.name(), current);
+    return key != null ? key : TotalsRules.key(query.name(), current);
   }
 
   QueryResultHistory history(Query query) {
@@ -172,7 +170,7 @@ final class QueryHistoryCatalog {
   }
 
   QueryResultHistory history(ShardResult result) {
-    return byKey.get(key(result.query(), result.jobVersion()));
+    return byKey.get(TotalsRules.key(result.query(), result.jobVersion()));
   }
 
   Optional<QueryResultHistory> history(String key) {

@@ -5,6 +5,12 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
+import dev.weir.gateway.totals.TotalsRules;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -396,7 +402,6 @@ final class QueryResultHistory {
   private Optional<WindowResult> whole(ShardResult[] parts) {
     return Arrays.asList(parts).contains(null)
         ? Optional.empty()
-        : Optional.of(
-            WindowResult.of(rules, Arrays.stream(parts).map(ShardResult::asPublished).toList()));
+        : Optional.of(rules.windowOf(Arrays.stream(parts).map(ShardResult::asPublished).toList()));
   }
 }

@@ -1,6 +1,12 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.ShardContribution;
+import dev.weir.gateway.totals.UnboundedContribution;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -24,7 +30,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
 
   /**
    * Covers each range between some window boundaries. All that must be read from Kafka is asked for
-   * at once, by an {@link UnanswerableException}.
+   * at once, by an {@code UnanswerableException}.
    *
    * @param rows gives the rows of single windows, or throws that
    */
@@ -52,7 +58,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
           .held()
           .subMap(QuarterHourSums.startOf(fromMs), toMs)
           .values()
-          .forEach(span::drawsOn);
+          .forEach(period -> span.drawsOn(period.edition()));
       span.count(facts.counts(fromMs, toMs));
       span.count(facts.events(fromMs, toMs));
       span.extendBy(facts.edges(fromMs, toMs));

@@ -2,6 +2,11 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.gateway.totals.RangeEvents;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.gateway.totals.UnusedEvents;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
+import dev.weir.gateway.totals.WindowEvents;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
@@ -12,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * What one version of a query knows about a range of windows, apart from their rows. A quarter of
  * an hour that lies wholly in the range is taken from its summary, and any other from its single
- * windows. If those must be read first, a method throws {@link UnanswerableException}. Guarded by
+ * windows. If those must be read first, a method throws {@code UnanswerableException}. Guarded by
  * the {@link ResultStore}.
  */
 record RangeFacts(
@@ -72,7 +77,7 @@ record RangeFacts(
             each ->
                 each.isWithin(fromMs, toMs)
                     ? each.events()
-                    : RangeEvents.of(windows(each, fromMs, toMs)))
+                    : WindowIndexEntry.eventsOf(windows(each, fromMs, toMs)))
         .reduce(RangeEvents.ofCutByChange(cutByChange(fromMs, toMs)), RangeEvents::plus);
   }
 

@@ -2,7 +2,18 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
-import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.RowSelection;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
+import dev.weir.gateway.totals.CumulativeSeries;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.KeyEstimates;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.TotalsAccumulator;
+import dev.weir.gateway.totals.TotalsMemory;
+import dev.weir.gateway.totals.UnusedEvents;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -140,7 +151,11 @@ public final class RangeTotals {
     }
     TotalsAccumulator totals =
         early.running(
-            store.keyOf(query), fromMs, cutMs, span(query, fromMs, cutMs), small(span, filter, by));
+            store.versions().keyOf(query),
+            fromMs,
+            cutMs,
+            span(query, fromMs, cutMs),
+            small(span, filter, by));
     totals.watchedBy(smallLimit(span, by)).add(continuation(query, fromMs, cutMs, toMs));
     return new Sum(totals.totals(), span.counts(), span.unusedSoFar());
   }
@@ -200,15 +215,8 @@ public final class RangeTotals {
    * will be. It may take seconds, and says whether there was anything to do.
    */
   public boolean mergeNextRun() {
-    DiskCache disk = store.room().disk();
     try {
-      if (!catalog
-          .runs()
-          .mergeNext(
-              store.archive(),
-              disk.forPagesOf(DiskCache.Lifetime.SECONDS),
-              disk.forPagesOf(DiskCache.Lifetime.AN_HOUR),
-              store.room().mergedRunsBytes())) {
+      if (!catalog.runs().mergeNext(store.archive(), store.room())) {
         Query first = store.job().queries().get(0);
         store
             .latestEndMs(first)
@@ -217,7 +225,7 @@ public final class RangeTotals {
                     span(
                         first,
                         Math.max(
-                            store.firstPositionMs(first),
+                            store.versions().firstPositionMs(first),
                             roundUp(first, WindowArithmetic.floor(endMs, SavedPeriod.DAY_MS))),
                         endMs));
         return false;
@@ -234,13 +242,13 @@ public final class RangeTotals {
   /** The spans between some window boundaries. */
   public CumulativeSeries series(Query query, List<Long> boundsMs) {
     return new CumulativeSeries(
-        store.rulesOfSaved(store.keyOf(query)),
+        store.versions().rulesOfSaved(store.versions().keyOf(query)),
         boundsMs.subList(1, boundsMs.size()),
         spans(query, boundsMs.get(0), boundsMs));
   }
 
   private long roundUp(Query query, long timeMs) {
-    return store.scheduleAt(query, timeMs).roundUp(timeMs);
+    return store.versions().scheduleAt(query, timeMs).roundUp(timeMs);
   }
 
   private List<RangeContributions> spans(Query query, long startMs, List<Long> boundsMs) {

@@ -1,5 +1,8 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.TotalsAccumulator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,11 +2,18 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.totals.TotalsMemory;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +31,7 @@ import java.util.stream.Stream;
  * answer or one gives none.
  *
  * <p>Thread safe. The lock is held to find immutable pieces, never to add them up or send them.
- * {@link RangeTotals} and {@link StreamCursors} share it.
+ * {@link RangeTotals}, {@link StoredVersions} and {@link StreamCursors} share it.
  */
 public final class ResultStore {
 
@@ -39,10 +46,11 @@ public final class ResultStore {
   private final StoreLoadProgress progress;
   private final RangeTotals totals;
   private final StreamCursors cursors;
+  private final StoredVersions versions;
   private volatile String resultsTopicId = "";
   private volatile int shards;
   private RowCache cache;
-  private long version;
+  private long revision;
   private long recounts;
   private long newestCommitMs;
   private int clearings;
@@ -60,6 +68,7 @@ public final class ResultStore {
     this.room = room;
     totals = new RangeTotals(this, catalog, progress, TotalsMemory.beside(room.heapBytes()));
     cursors = new StreamCursors(this, catalog, progress);
+    versions = new StoredVersions(this, catalog);
     clear();
   }
 
@@ -79,19 +88,23 @@ public final class ResultStore {
     return totals;
   }
 
+  public StoredVersions versions() {
+    return versions;
+  }
+
   public StreamCursors cursors() {
     return cursors;
   }
 
   /** Forgets everything, and makes room for every shard that it knows of. */
   public synchronized void clear() {
-    shards = Collections.max(shardCounts());
+    shards = Collections.max(catalog.shardCounts());
     progress.clear(shards);
     archive.clear();
     totals.forgetSpans();
     newestCommitMs = 0;
     clearings++;
-    version++;
+    revision++;
     recounts++;
     long windowsHeld = RetentionHorizons.ofRowsMs(job()) / job().windowLengthMs();
     cache = new RowCache(room, Math.toIntExact(windowsHeld * shards));
@@ -111,62 +124,9 @@ public final class ResultStore {
     catalog.advanceTo(timeMs);
   }
 
-  /** How many versions of the job it knows of. The last may not have begun. */
-  public synchronized int jobVersions() {
-    return catalog.versions();
-  }
-
-  /** The number of the version that holds now. */
-  public synchronized int jobVersion() {
-    return catalog.current();
-  }
-
-  /** The last version so far that has had a query of this name, or 0. */
-  public synchronized int lastVersionWith(String query) {
-    return catalog.lastVersionWith(query, catalog.current());
-  }
-
   /** The job as it is now. */
   public synchronized Job job() {
     return catalog.job(catalog.current());
-  }
-
-  public synchronized Optional<Job> job(int version) {
-    return version <= catalog.versions() ? Optional.of(catalog.job(version)) : Optional.empty();
-  }
-
-  /** The version of the job that a query was taken from. */
-  public synchronized Job jobOf(Query query) {
-    return catalog.history(query).job();
-  }
-
-  /** The query as it is in the job's other versions that read or published any of a time. */
-  public synchronized List<Query> otherVersionsDuring(Query query, long fromMs, long toMs) {
-    return catalog.otherVersionsDuring(query, fromMs, toMs);
-  }
-
-  /** The version of a query that publishes the window in which a time lies, if any does. */
-  public synchronized Optional<Query> publisherOf(String name, long timeMs) {
-    return catalog.all().stream()
-        .filter(each -> each.firstPositionMs() <= timeMs && timeMs < each.endPositionMs())
-        .map(QueryResultHistory::query)
-        .filter(query -> query.name().equals(name))
-        .reduce((earlier, later) -> later);
-  }
-
-  /** Tells a query apart from those of the same name in other versions. */
-  public synchronized String keyOf(Query query) {
-    return catalog.key(query);
-  }
-
-  /** The rules for saved sums with a key, or null if no version has such a query. */
-  public synchronized TotalsRules rulesOfSaved(String key) {
-    return catalog.history(key).map(QueryResultHistory::rules).orElse(null);
-  }
-
-  /** The start of the first window of the version that holds now. */
-  public synchronized long jobChangedMs() {
-    return catalog.firstWindowMs(catalog.current());
   }
 
   public StoreRoom room() {
@@ -181,11 +141,6 @@ public final class ResultStore {
     return catalog;
   }
 
-  /** Each number of shards that the job has had, or is about to have. */
-  public synchronized List<Integer> shardCounts() {
-    return catalog.shardCounts();
-  }
-
   /** How many it follows. That changes only when it is cleared. */
   public int shards() {
     return shards;
@@ -193,39 +148,6 @@ public final class ResultStore {
 
   public long firstWindowMs() {
     return firstWindowMs;
-  }
-
-  public synchronized ResultSchedule schedule(Query query) {
-    return catalog.history(query).schedule();
-  }
-
-  /** The schedule that the query had at a time. */
-  public synchronized ResultSchedule scheduleAt(Query query, long timeMs) {
-    return catalog.lineage(query).scheduleAt(timeMs);
-  }
-
-  /** Where the ranges of a query begin at the earliest: the position of its first window. */
-  public synchronized long firstPositionMs(Query query) {
-    return catalog.lineage(query).firstPositionMs();
-  }
-
-  /** Whether a query's ranges begin at a change of the job, and not at its start. */
-  public synchronized boolean beganWithAChange(Query query) {
-    return catalog.lineage(query).beganWithAChange();
-  }
-
-  public synchronized long windowsIn(Query query, long fromMs, long toMs) {
-    return catalog.lineage(query).windowsIn(fromMs, toMs);
-  }
-
-  /** Whether every window in a range has this query's measures, and no others. */
-  public synchronized boolean isUniform(Query query, long fromMs, long toMs) {
-    return catalog.lineage(query).isUniform(catalog.history(query), fromMs, toMs);
-  }
-
-  /** Whether a query was removed or replaced, and all its windows have come. */
-  public synchronized boolean isOver(Query query) {
-    return catalog.lineage(query).isOver();
   }
 
   /** How far back in the log there is anything worth adding. */
@@ -269,7 +191,7 @@ public final class ResultStore {
     }
     progress.addedResult(result);
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
-    version++;
+    revision++;
     changed();
     return completed;
   }
@@ -279,7 +201,7 @@ public final class ResultStore {
     if (catalog.shortWindows().note(notice.boundaryMs(), notice.offsets())) {
       totals.forgetSpans();
       recounts++;
-      version++;
+      revision++;
     }
   }
 
@@ -345,7 +267,7 @@ public final class ResultStore {
         recountRate.add(all[0].committedMs());
       }
     }
-    version += changes.size();
+    revision += changes.size();
     recounts += changes.size();
     changed();
     return true;
@@ -364,8 +286,8 @@ public final class ResultStore {
   }
 
   /** Grows with each result and recount. */
-  public synchronized long version() {
-    return version;
+  public synchronized long revision() {
+    return revision;
   }
 
   /**
@@ -410,7 +332,7 @@ public final class ResultStore {
   public synchronized void restore(DaySumsSnapshot snapshot) {
     snapshot.sums().forEach(this::put);
     progress.restored(snapshot);
-    version += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
+    revision += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
     changed();
   }
 

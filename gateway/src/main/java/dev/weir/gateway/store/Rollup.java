@@ -5,11 +5,18 @@ import dev.weir.core.estimate.Replicates;
 import dev.weir.core.sketch.Sketch;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.row.RowSelection;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.table.Blobs;
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.OlderTables;
 import dev.weir.gateway.table.PageSpace;
 import dev.weir.gateway.table.TableMerge;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.ShardContribution;
+import dev.weir.gateway.totals.SketchSlots;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.gateway.totals.UnlistedAllowance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -38,7 +45,7 @@ final class Rollup implements ShardContribution {
    * @param sums a group's {@link BoundAccumulator}, then its peaks, then its {@link
    *     #unlistedBeside}
    * @param replicates its {@link Replicates}, if any group has some
-   * @param extremes its {@link ExtremeColumns}, if all windows were exact and those were kept
+   * @param extremes its {@code ExtremeColumns}, if all windows were exact and those were kept
    * @param handles those of its {@link SketchSlots} among the sketches
    */
   private record Tables(

@@ -1,8 +1,12 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.Certainty;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +30,9 @@ public final class RollupArchive {
 
   /** A shard's rollups count as at least this much, which limits the heap that small ones take. */
   private static final long LEAST_SHARD_BYTES = 64 << 10;
+
+  /** The index does not say how large a period is, so a read may pass its limit by so many. */
+  private static final int PERIODS_PER_READ = 4;
 
   private final ResultStore store;
   private final Map<SavedPeriod, PeriodRollups> leastRecentFirst =
@@ -170,6 +177,27 @@ public final class RollupArchive {
         .toList();
   }
 
+  /** The same for the first few, and for more until they take over some number of bytes. */
+  List<PeriodRollups> readFirst(List<WholePeriod> periods, long enoughBytes) {
+    List<PeriodRollups> first = new ArrayList<>();
+    do {
+      int to = Math.min(periods.size(), first.size() + PERIODS_PER_READ);
+      first.addAll(read(periods.subList(first.size(), to)));
+    } while (first.size() < periods.size() && PeriodRollups.bytesOf(first) <= enoughBytes);
+    return first;
+  }
+
+  /** Lets go of periods that a run now stands for, as far as it is over its budget. */
+  void release(List<WholePeriod> periods) {
+    synchronized (store) {
+      for (SavedPeriod period : savedOf(periods)) {
+        if (cachedBytes > store.room().oldRollupsBytes() && leastRecentFirst.containsKey(period)) {
+          cachedBytes -= weight(leastRecentFirst.remove(period));
+        }
+      }
+    }
+  }
+
   private Map<SavedPeriod, PeriodRollups> find(List<SavedPeriod> wanted) {
     Map<SavedPeriod, PeriodRollups> found = new HashMap<>();
     synchronized (store) {
@@ -185,11 +213,11 @@ public final class RollupArchive {
   /** Those that one total wants are kept even beyond the budget, within reason. */
   private void cache(List<SavedPeriod> wanted) {
     Map<SavedPeriod, PeriodRollups> found = new HashMap<>();
+    long mostBytes = store.room().oneTotalsRollupsBytes(store.catalog().runs().bytes());
     int step = 1 + wanted.size() / 16;
     for (int from = 0; from < wanted.size(); from += step) {
       found.putAll(find(wanted.subList(from, Math.min(wanted.size(), from + step))));
-      if (found.values().stream().mapToLong(RollupArchive::weight).sum()
-          > store.room().dayBytes()) {
+      if (found.values().stream().mapToLong(RollupArchive::weight).sum() > mostBytes) {
         throw new UnanswerableException(
             UnanswerableException.Why.TOO_LARGE,
             "That range has more rollups than this gateway can hold. Begin and end it, and any step, at midnight UTC, or shorten it, or raise --disk-mb.");
@@ -238,7 +266,7 @@ public final class RollupArchive {
   }
 
   private Optional<ShardQuarterHourSums> parseQuarter(SavedPeriod quarter, byte[] bytes) {
-    return ShardQuarterHourSums.parse(bytes, store::rulesOfSaved, space())
+    return ShardQuarterHourSums.parse(bytes, store.versions()::rulesOfSaved, space())
         .filter(
             sums ->
                 sums.key().query().equals(quarter.query())
@@ -253,7 +281,7 @@ public final class RollupArchive {
   private Optional<Map<Certainty, Rollup>> parseRollups(SavedPeriod period, byte[] bytes) {
     return period.summary().isPresent()
         ? parseQuarter(period, bytes).map(ShardQuarterHourSums::rollupsInUse)
-        : PeriodRollups.parseShard(bytes, store.rulesOfSaved(period.query()), space());
+        : PeriodRollups.parseShard(bytes, store.versions().rulesOfSaved(period.query()), space());
   }
 
   private PageSpace space() {

@@ -1,8 +1,12 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.TotalsMemory;
+import dev.weir.gateway.totals.TotalsRules;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -166,16 +170,36 @@ public final class RollupWriter {
     }
   }
 
-  private void save(Day day, List<WholePeriod> quarters) {
-    List<PeriodRollups> rollups = store.archive().read(quarters);
+  /** Throws if it is too large to save. */
+  private Map<Certainty, Rollup> sumOfShard(Day day, List<PeriodRollups> quarters, int shard) {
     PageSpace scratch = store.room().disk().forPagesOf(DiskCache.Lifetime.SECONDS);
+    Map<Certainty, Rollup> sums = PeriodRollups.sumOfShard(day.rules, quarters, shard, scratch);
+    if (sums.values().stream().mapToLong(Rollup::bytes).sum() > store.room().largestRollupBytes()) {
+      throw TotalsMemory.tooLarge();
+    }
+    return sums;
+  }
+
+  /**
+   * Tries one shard's sum whenever what it has read has doubled, so that a day of ids that never
+   * come back is given up before it fills the disk.
+   */
+  private List<PeriodRollups> readUnlessTooLarge(Day day, List<WholePeriod> quarters) {
+    List<PeriodRollups> rollups =
+        new ArrayList<>(store.archive().readFirst(quarters, store.room().fullRunBytes()));
+    while (rollups.size() < quarters.size()) {
+      sumOfShard(day, rollups, 0);
+      List<WholePeriod> rest = quarters.subList(rollups.size(), quarters.size());
+      rollups.addAll(store.archive().readFirst(rest, PeriodRollups.bytesOf(rollups)));
+    }
+    return rollups;
+  }
+
+  private void save(Day day, List<WholePeriod> quarters) {
+    List<PeriodRollups> rollups = readUnlessTooLarge(day, quarters);
     List<SavedPart> parts = new ArrayList<>();
     for (int shard = 0; shard < rollups.get(0).shards().size(); shard++) {
-      Map<Certainty, Rollup> sums = PeriodRollups.sumOfShard(day.rules, rollups, shard, scratch);
-      if (sums.values().stream().mapToLong(Rollup::bytes).sum()
-          > store.room().largestRollupBytes()) {
-        throw TotalsMemory.tooLarge();
-      }
+      Map<Certainty, Rollup> sums = sumOfShard(day, rollups, shard);
       // Only the sum over its shards is compared, so the first has it all.
       var edition =
           new ShardQuarterHourSums.Edition(

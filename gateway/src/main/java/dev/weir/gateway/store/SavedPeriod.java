@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.totals.WindowEvents;
 import java.util.List;
 import java.util.Optional;
 

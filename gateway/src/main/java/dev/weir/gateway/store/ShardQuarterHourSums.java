@@ -2,8 +2,14 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.gateway.totals.WindowEvents;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,7 +54,7 @@ public final class ShardQuarterHourSums {
   /** Empty if they were given up for lack of memory. */
   private final Map<Certainty, Rollup> rollups;
 
-  ShardQuarterHourSums(TotalsRules totalling, int shard, long periodMs) {
+  public ShardQuarterHourSums(TotalsRules totalling, int shard, long periodMs) {
     this(
         totalling,
         new Key(totalling.key(), shard, periodMs),
@@ -79,7 +85,7 @@ public final class ShardQuarterHourSums {
     return new Edition(entries.size(), recounts, hasSums());
   }
 
-  List<WindowIndexEntry> entries() {
+  public List<WindowIndexEntry> entries() {
     return entries;
   }
 
@@ -126,7 +132,7 @@ public final class ShardQuarterHourSums {
   }
 
   /** Adds the result of a window that has no entry yet. */
-  ShardQuarterHourSums plus(ShardResult result) {
+  public ShardQuarterHourSums plus(ShardResult result) {
     Certainty certainty = totalling.certainty(result);
     boolean late = result.late(totalling.schedule());
     List<WindowIndexEntry> more = new ArrayList<>(entries);

@@ -4,6 +4,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.gateway.totals.TotalsRules;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;

@@ -1,5 +1,8 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
 import java.util.List;
 
 /**

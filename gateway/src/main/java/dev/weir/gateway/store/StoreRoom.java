@@ -34,6 +34,16 @@ public record StoreRoom(long heapBytes, DiskCache disk) {
     return dayBytes() / 8;
   }
 
+  /** The newest run may exceed that share, but stops growing once it is larger than this. */
+  long fullRunBytes() {
+    return dayBytes() / 2;
+  }
+
+  /** What one total may read back of old rollups, less what runs have taken beyond their share. */
+  long oneTotalsRollupsBytes(long runsBytes) {
+    return dayBytes() - Math.max(0, Math.min(runsBytes, fullRunBytes()) - mergedRunsBytes());
+  }
+
   /** One shard's rollups of a period pass through the heap whole when they are saved or read. */
   long largestRollupBytes() {
     return Math.max(LEAST_ROLLUP_BYTES, heapBytes / 2);

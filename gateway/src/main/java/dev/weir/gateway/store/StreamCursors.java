@@ -1,6 +1,9 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.row.WindowResult;
 import java.util.Optional;
 
 /**

@@ -4,6 +4,13 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.totals.Certainty;
+import dev.weir.gateway.totals.RangeEvents;
+import dev.weir.gateway.totals.WindowEvents;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -14,7 +21,7 @@ import java.util.List;
  * @param best the latest recount or correction if there is one, and else the result
  * @param corrections 0 unless {@code best} is one, and then how many recounts of any kind were used
  */
-record WindowIndexEntry(
+public record WindowIndexEntry(
     long positionMs,
     boolean late,
     ResultLocation result,
@@ -145,5 +152,26 @@ record WindowIndexEntry(
   private static ResultLocation read(WireReader in, ResultTopic topic, int shard, long positionMs) {
     long firstOffset = in.number();
     return new ResultLocation(topic, shard, positionMs, firstOffset, firstOffset + in.number());
+  }
+
+  /** Each window is the entries of the shards that have published it. */
+  static RangeEvents eventsOf(Collection<List<WindowIndexEntry>> windows) {
+    return windows.stream()
+        .map(WindowIndexEntry::eventsOfWindow)
+        .reduce(RangeEvents.NONE, RangeEvents::plus);
+  }
+
+  private static RangeEvents eventsOfWindow(List<WindowIndexEntry> shards) {
+    long all = 0;
+    long missing = 0;
+    boolean isOpen = false;
+    for (WindowIndexEntry shard : shards) {
+      all = Math.max(all, shard.events().all());
+      missing = Math.max(missing, shard.events().missing());
+      isOpen |= shard.certainty() == Certainty.OPEN;
+    }
+    // In event time it may also lack what arrived before or after it, which is not in `all`.
+    long mostIfOpen = Math.max(all, missing);
+    return new RangeEvents(isOpen ? 0 : all, isOpen ? mostIfOpen : 0, (double) missing, 0);
   }
 }

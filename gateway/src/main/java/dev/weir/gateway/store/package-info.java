@@ -1,6 +1,5 @@
 /**
- * Recent results in bounded memory, and totals over them. {@link
- * dev.weir.gateway.store.ResultStore} is the entry, and {@link
- * dev.weir.core.estimate.BoundAccumulator} has the rule by which bounds are added.
+ * Recent results and their rollups, in bounded memory, and which of them cover a range. {@link
+ * dev.weir.gateway.store.ResultStore} is the entry.
  */
 package dev.weir.gateway.store;

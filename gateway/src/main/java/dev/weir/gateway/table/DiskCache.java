@@ -45,13 +45,19 @@ public final class DiskCache {
 
   private final Path folder;
   private final long mostBytes;
+  private final int bytesPerFile;
   private final Map<Lifetime, PageSpace> spaces = new EnumMap<>(Lifetime.class);
   private final AtomicLong fileBytes = new AtomicLong();
   private volatile long failsUntilNs = System.nanoTime();
   private long collectAfterNs = System.nanoTime();
 
   public DiskCache(Path folder, long mostBytes) {
+    this(folder, mostBytes, FILE_BYTES);
+  }
+
+  public DiskCache(Path folder, long mostBytes, int bytesPerFile) {
     this.folder = folder;
+    this.bytesPerFile = bytesPerFile;
     this.mostBytes = mostBytes;
     for (Lifetime lifetime : Lifetime.values()) {
       spaces.put(lifetime, new Appender());
@@ -102,7 +108,7 @@ public final class DiskCache {
       }
       try {
         if (page.length > mapped.capacity() - used) {
-          beginFile(Math.max(FILE_BYTES, page.length));
+          beginFile(Math.max(bytesPerFile, page.length));
         }
         file.write(page);
         used += page.length;

@@ -3,6 +3,8 @@ package dev.weir.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.gateway.limit.FairRequestExecutor;
+import dev.weir.gateway.limit.FairShareResourceLimiter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

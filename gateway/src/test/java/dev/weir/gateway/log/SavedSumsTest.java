@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.DaySumsSnapshot;
-import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.ShardQuarterHourSums;
-import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.gateway.table.PageSpace;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,7 +89,7 @@ class SavedSumsTest {
     ResultStore store = new ResultStore(Log.JOB, 1, START, Long.MAX_VALUE);
     var saved =
         ShardQuarterHourSums.parse(
-            withInvalidEvents().toBytes(), store::rulesOfSaved, PageSpace.HEAP);
+            withInvalidEvents().toBytes(), store.versions()::rulesOfSaved, PageSpace.HEAP);
     store.restore(
         new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(saved.orElseThrow())));
     store.loaded(snapshot.results(), 0);
@@ -159,7 +159,7 @@ class SavedSumsTest {
 
   private static Optional<ShardQuarterHourSums> parse(byte[] bytes) {
     return ShardQuarterHourSums.parse(
-        bytes, new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved, PageSpace.HEAP);
+        bytes, new ResultStore(Log.JOB, 1, 0, 0).versions()::rulesOfSaved, PageSpace.HEAP);
   }
 
   private byte[] damage(byte[] bytes) {

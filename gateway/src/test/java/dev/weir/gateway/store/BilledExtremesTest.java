@@ -94,7 +94,7 @@ class BilledExtremesTest {
   }
 
   private static ExactSums sumsIn(ResultStore store) {
-    Query query = store.job(2).orElseThrow().queries().get(0);
+    Query query = store.versions().job(2).orElseThrow().queries().get(0);
     var aggregates = query.measures().stream().flatMap(Measure::aggregates).toList();
     var range = new ExactSums.Stretch(timeOf(QUARTER), timeOf(3 * QUARTER));
     return OldData.readFor(() -> new ExactSums(store, query, aggregates, range));

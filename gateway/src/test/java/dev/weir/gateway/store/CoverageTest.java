@@ -6,6 +6,13 @@ import static dev.weir.gateway.store.SampledHour.WINDOWS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Query;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.totals.BreakdownTotals;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.UnusedEvents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

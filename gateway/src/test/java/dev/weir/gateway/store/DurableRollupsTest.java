@@ -9,6 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.MemoryRollupLog;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.totals.UnusedEvents;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -190,7 +197,7 @@ class DurableRollupsTest {
     publish(QUARTER, END, draft -> draft.with("events_invalid", 4).with("by_source", counts));
     ResultStore fresh = log.store(Long.MAX_VALUE);
     fresh.addJobVersion(2, JobFile.parse(sources), timeOf(QUARTER));
-    var query = rollups.attach(fresh).publisherOf("pacing", timeOf(ODD)).orElseThrow();
+    var query = rollups.attach(fresh).versions().publisherOf("pacing", timeOf(ODD)).orElseThrow();
 
     for (int from : List.of(QUARTER, ODD)) {
       UnusedEvents unused =
@@ -233,7 +240,7 @@ class DurableRollupsTest {
     return new ServedBound(spend, spend, spend);
   }
 
-  private static ServedBound spend(ResultStore store, int from, int to) {
+  static ServedBound spend(ResultStore store, int from, int to) {
     return sum(store, from, to, GroupFilter.ALL).totals().get(0).bounds().get(0);
   }
 

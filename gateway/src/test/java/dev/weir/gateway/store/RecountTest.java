@@ -8,7 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -170,7 +178,7 @@ class RecountTest {
                 sums ->
                     ShardQuarterHourSums.parse(
                             sums.toBytes(),
-                            new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved,
+                            new ResultStore(Log.JOB, 1, 0, 0).versions()::rulesOfSaved,
                             PageSpace.HEAP)
                         .get())
             .toList();

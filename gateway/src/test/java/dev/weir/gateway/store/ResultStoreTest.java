@@ -8,6 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.gateway.Log;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.RangeContributions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

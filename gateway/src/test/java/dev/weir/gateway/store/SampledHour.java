@@ -15,6 +15,8 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.log.ShardResultParser;
+import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.io.IOException;

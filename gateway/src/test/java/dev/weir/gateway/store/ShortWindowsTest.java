@@ -8,7 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.loss.InputLoss;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,7 +161,7 @@ class ShortWindowsTest {
             .map(ShardQuarterHourSums::toBytes)
             .map(
                 b ->
-                    ShardQuarterHourSums.parse(b, store::rulesOfSaved, PageSpace.HEAP)
+                    ShardQuarterHourSums.parse(b, store.versions()::rulesOfSaved, PageSpace.HEAP)
                         .orElseThrow())
             .toList();
     store = log.store(Long.MAX_VALUE);

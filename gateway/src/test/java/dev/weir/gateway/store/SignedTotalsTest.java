@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.gateway.log.ShardResultParser;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultsCursor;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.io.IOException;

@@ -13,8 +13,15 @@ import dev.weir.core.sketch.Sketch;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.MemoryRollupLog;
 import dev.weir.gateway.log.OldData;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.row.ShardRows;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.SortableName;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.KeyEstimates;
+import dev.weir.gateway.totals.RangeContributions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +80,7 @@ class SketchTotalsTest {
     assertThat(live.bounds().get(2).estimate()).isEqualTo(1 + 180 + 135);
     assertThat(total(later, 3 * QUARTER)).isEqualTo(live);
 
-    Query query = later.job(2).orElseThrow().queries().get(0);
+    Query query = later.versions().job(2).orElseThrow().queries().get(0);
     var aggregates = query.measures().stream().flatMap(Measure::aggregates).toList();
     var range = new ExactSums.Stretch(timeOf(QUARTER), timeOf(3 * QUARTER));
     ExactSums bill = OldData.readFor(() -> new ExactSums(later, query, aggregates, range));
@@ -175,7 +182,8 @@ class SketchTotalsTest {
   }
 
   private static RangeContributions span(ResultStore from, int end) {
-    Query query = from.job(3).or(() -> from.job(2)).orElseThrow().queries().get(0);
+    Query query =
+        from.versions().job(3).or(() -> from.versions().job(2)).orElseThrow().queries().get(0);
     return OldData.readFor(() -> from.totals().span(query, timeOf(QUARTER), timeOf(end)));
   }
 

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.totals.GroupTotal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

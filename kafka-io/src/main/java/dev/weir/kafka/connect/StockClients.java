@@ -3,6 +3,7 @@ package dev.weir.kafka.connect;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.util.Optional;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -36,13 +37,31 @@ public final class StockClients {
     return install(admin, null, "client");
   }
 
+  /** What a consumer believes of brokers and leaders. Any thread may use it. */
+  public static Metadata metadataOf(KafkaConsumer<?, ?> consumer) {
+    try {
+      return (Metadata) partOf(consumer, "delegate", "metadata");
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  private static Object partOf(Object client, String... path) throws ReflectiveOperationException {
+    Object part = client;
+    for (String name : path) {
+      part = field(part.getClass(), name).get(part);
+    }
+    return part;
+  }
+
+  private static LinkageError wrongVersion(ReflectiveOperationException cause) {
+    return new LinkageError(
+        "This is not the version of kafka-clients that Weir was built for", cause);
+  }
+
   private static <T> T install(T client, SpareConnections spares, String... path) {
     try {
-      Object part = client;
-      for (String name : path) {
-        part = field(part.getClass(), name).get(part);
-      }
-      NetworkClient network = (NetworkClient) part;
+      NetworkClient network = (NetworkClient) partOf(client, path);
       Field selector = field(NetworkClient.class, "selector");
       Selector own = (Selector) selector.get(network);
       Optional<PatientSelector> spare = Optional.ofNullable(spares).flatMap(SpareConnections::take);
@@ -55,7 +74,7 @@ public final class StockClients {
       selector.set(network, patient);
       return client;
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This is not the version of kafka-clients that Weir was built for", e);
+      throw wrongVersion(e);
     }
   }
 

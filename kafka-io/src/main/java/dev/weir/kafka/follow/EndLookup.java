@@ -9,15 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /** Asks a partition's leader for its end, and looks out for a new leader while it waits. */
 final class EndLookup {
-
-  /** The least patience until a broker has first answered, since connecting may be slow. */
-  private static final Duration CONNECTING = Duration.ofSeconds(10);
 
   private final BrokerClient brokers;
   private boolean hasBeenAnswered;
@@ -31,29 +28,30 @@ final class EndLookup {
         level == IsolationLevel.READ_COMMITTED
             ? new OffsetRequests(brokers)
             : OffsetRequests.ofUncommitted(brokers);
-    long patienceNs = Math.max(patience.toNanos(), hasBeenAnswered ? 0 : CONNECTING.toNanos());
     Map<Integer, Long> ends = new HashMap<>();
     Set<Node> asked = new HashSet<>();
-    for (long beganNs = System.nanoTime(); ends.isEmpty(); brokers.poll(50)) {
-      if (Thread.currentThread().isInterrupted() || System.nanoTime() - beganNs > patienceNs) {
-        throw new TimeoutException("Cannot find the end of " + brokers.partitions().at(partition));
-      }
-      brokers
-          .leaderOf(partition)
-          .ifPresent(
-              leader -> {
-                brokers.doubt(leader.node());
-                if (asked.add(leader.node())) {
-                  offsets.ends(
-                      leader.node(),
-                      List.of(new Question(partition, leader.epoch(), 0)),
-                      found -> {
-                        asked.remove(leader.node());
-                        ends.putAll(found);
-                      });
-                }
-              });
-    }
+    Consumer<BrokerClient.Leader> ask =
+        leader -> {
+          brokers.doubt(leader.node());
+          if (asked.add(leader.node())) {
+            offsets.ends(
+                leader.node(),
+                List.of(new Question(partition, leader.epoch(), 0)),
+                found -> {
+                  asked.remove(leader.node());
+                  ends.putAll(found);
+                });
+          }
+        };
+    new Patience(patience)
+        .orWhileConnecting(() -> hasBeenAnswered)
+        .repeat(
+            () -> ends.isEmpty() ? 1 : 0,
+            () -> {
+              brokers.leaderOf(partition).ifPresent(ask);
+              brokers.poll(50);
+            },
+            () -> "Cannot find the end of " + brokers.partitions().at(partition));
     hasBeenAnswered = true;
     return ends.get(partition);
   }

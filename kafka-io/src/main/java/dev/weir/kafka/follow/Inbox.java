@@ -53,9 +53,7 @@ public final class Inbox implements AutoCloseable {
     return following.get(partition).reached() >= end
         && waiting.stream()
             .noneMatch(
-                each ->
-                    each.offset() < end
-                        && partition.equals(new TopicPartition(each.topic(), each.partition())));
+                each -> each.offset() < end && partition.equals(TopicReader.partitionOf(each)));
   }
 
   private void holdOrRelease() {

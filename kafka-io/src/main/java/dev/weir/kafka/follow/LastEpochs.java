@@ -1,6 +1,6 @@
 package dev.weir.kafka.follow;
 
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

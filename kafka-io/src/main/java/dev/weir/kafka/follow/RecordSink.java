@@ -50,7 +50,7 @@ public record RecordSink(
 
   void take(ConsumerRecord<byte[], byte[]> record) {
     if (isUnusable.test(record)) {
-      onPassedOver.accept(new TopicPartition(record.topic(), record.partition()), record.offset());
+      onPassedOver.accept(TopicReader.partitionOf(record), record.offset());
     } else {
       onRecord.accept(record);
     }

@@ -1,7 +1,7 @@
 package dev.weir.kafka.follow;
 
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.batch.FetchedBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +25,8 @@ record SoundCopy(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) 
             found.add(new SoundCopy(records.toList(), batch.nextOffset()));
           }
         };
-    try (var tailer = TopicTailer.thorough(kafka, damaged.topic(), positions, keepFirst)) {
-      tailer.read(damaged.partition(), offset, offset + 1, PATIENCE);
+    try (var follower = BatchFollower.thorough(kafka, damaged.topic(), positions, keepFirst)) {
+      follower.read(damaged.partition(), offset, offset + 1, PATIENCE);
     }
     return found.stream().findFirst();
   }

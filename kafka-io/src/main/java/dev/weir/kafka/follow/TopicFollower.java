@@ -3,6 +3,7 @@ package dev.weir.kafka.follow;
 import static dev.weir.kafka.follow.TopicReader.partitionOf;
 
 import dev.weir.kafka.BlockHeader;
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.SharedClients;
@@ -158,11 +159,9 @@ public final class TopicFollower {
                 "none",
                 "max.poll.records",
                 lane.recordsPerPoll));
-    reader = new TopicReader(kafka, consumer, Duration.ofMinutes(1));
+    reader = TopicReader.lasting(kafka, consumer);
     admin = kafka.admin();
-    Thread thread = new Thread(this::run, "weir-follow-" + lane.name().toLowerCase(Locale.ROOT));
-    thread.setDaemon(true);
-    thread.start();
+    new DaemonThreads("weir-follow-" + lane.name().toLowerCase(Locale.ROOT)).execute(this::run);
   }
 
   /**

@@ -1,8 +1,8 @@
 package dev.weir.kafka.follow;
 
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.ThreadProgress;
 import dev.weir.kafka.follow.RecordSink.Damage;
+import dev.weir.kafka.probe.SuccessorProbe;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
@@ -45,6 +46,9 @@ public final class TopicReader implements AutoCloseable {
   /** For each partition that it steps through, the offset after the last record handed over. */
   private final Map<TopicPartition, Long> handedTo = new HashMap<>();
 
+  /** Null unless it is {@link #lasting}. */
+  private SuccessorProbe successors;
+
   /** One that reads committed records. */
   public TopicReader(KafkaSettings kafka) {
     this(kafka, IsolationLevel.READ_COMMITTED, USUAL_PATIENCE);
@@ -65,7 +69,14 @@ public final class TopicReader implements AutoCloseable {
   public static TopicReader lasting(KafkaSettings kafka, int recordsPerStep) {
     Map<String, Object> settings =
         Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", recordsPerStep);
-    return new TopicReader(kafka, kafka.consumer(settings), Duration.ofMinutes(1));
+    return lasting(kafka, kafka.consumer(settings));
+  }
+
+  /** The same on a consumer, which it takes over. It leaves a leader that was deposed unawares. */
+  public static TopicReader lasting(KafkaSettings kafka, KafkaConsumer<byte[], byte[]> consumer) {
+    var reader = new TopicReader(kafka, consumer, Duration.ofMinutes(1));
+    reader.successors = new SuccessorProbe(kafka, consumer);
+    return reader;
   }
 
   /** In order; empty if there is no such topic. */
@@ -212,6 +223,9 @@ public final class TopicReader implements AutoCloseable {
       java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> each,
       Function<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> atDamage,
       Duration wait) {
+    if (successors != null) {
+      successors.check(handedTo.keySet());
+    }
     Iterable<ConsumerRecord<byte[], byte[]>> records;
     try {
       records = consumer.poll(wait);
@@ -234,20 +248,13 @@ public final class TopicReader implements AutoCloseable {
 
   private void repeatUntil(
       Map<TopicPartition, Long> ends, BooleanSupplier hasEnough, Runnable step) {
-    long progressNs = System.nanoTime();
-    for (long left = offsetsBefore(ends); left > 0 && !hasEnough.getAsBoolean(); ) {
-      step.run();
-      long before = left;
-      left = offsetsBefore(ends);
-      if (left < before) {
-        progressNs = System.nanoTime();
-        ThreadProgress.note();
-      } else if (System.nanoTime() - progressNs > patience.toNanos()) {
-        throw new TimeoutException(
-            "Cannot read up to %s. Is a broker down? After a power cut, start a node first."
-                .formatted(ends));
-      }
-    }
+    new Patience(patience)
+        .repeat(
+            () -> hasEnough.getAsBoolean() ? 0 : offsetsBefore(ends),
+            step,
+            () ->
+                "Cannot read up to %s. Is a broker down? After a power cut, start a node first."
+                    .formatted(ends));
   }
 
   /** Its steps have passed all before this offset, markers and aborted records included. */
@@ -332,6 +339,9 @@ public final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
+    if (successors != null) {
+      successors.close();
+    }
     KafkaSettings.closeNow(consumer);
   }
 }

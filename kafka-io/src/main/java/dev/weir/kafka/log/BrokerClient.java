@@ -182,7 +182,7 @@ public final class BrokerClient implements AutoCloseable {
     return partitions.count(name -> partitionsOf(name).size());
   }
 
-  Uuid topicId(String name) {
+  public Uuid topicId(String name) {
     return metadata.topicIds().getOrDefault(name, Uuid.ZERO_UUID);
   }
 
@@ -255,7 +255,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /** One at random, which at first is a bootstrap address. */
-  Optional<Node> anyBroker() {
+  public Optional<Node> anyBroker() {
     List<Node> all = metadata.fetch().nodes();
     return all.isEmpty()
         ? Optional.empty()
@@ -276,7 +276,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /** A count that rises with each metadata response. */
-  int updates() {
+  public int updates() {
     return metadata.updateVersion();
   }
 
@@ -299,7 +299,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /** The brokers that hold any of the numbered partitions. */
-  List<Node> replicas() {
+  public List<Node> replicas() {
     return replicasOf(partitions.topics());
   }
 
@@ -477,9 +477,9 @@ public final class BrokerClient implements AutoCloseable {
     return FetchGate.OF_THIS_PROCESS.isLinkFull(Time.SYSTEM.hiResClockMs());
   }
 
-  /** See {@link FetchGate#joinOthers}. */
-  public static void joinFetchQuotas(List<Map<String, Long>> ofOtherReaders) {
-    FetchGate.OF_THIS_PROCESS.joinOthers(ofOtherReaders, Time.SYSTEM.hiResClockMs());
+  /** See {@link FetchGate#expectAsNewcomer}. */
+  public static void expectFetchQuotas(Map<String, Long> shares) {
+    FetchGate.OF_THIS_PROCESS.expectAsNewcomer(shares, Time.SYSTEM.hiResClockMs());
   }
 
   /** Says what its fetches of input are for from now on, those that are waiting included. */

@@ -1,20 +1,17 @@
 package dev.weir.kafka.log;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.summarizingLong;
-
 import dev.weir.core.fetch.FetchPriority;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The one limit on a process's bytes of input in flight. A fetch waits until there is room for it
@@ -23,6 +20,8 @@ import java.util.function.Supplier;
  * While the link is quick and no broker throttles, nothing waits. For any thread.
  */
 final class FetchGate {
+
+  private static final Logger LOG = LoggerFactory.getLogger(FetchGate.class);
 
   static final FetchGate OF_THIS_PROCESS = new FetchGate();
 
@@ -285,16 +284,16 @@ final class FetchGate {
     return quotas;
   }
 
-  /** Tells a process that has just started the {@link #quotas} of each other reader. */
-  synchronized void joinOthers(Collection<? extends Map<String, Long>> theirQuotas, long nowMs) {
-    Map<String, LongSummaryStatistics> byBroker =
-        theirQuotas.stream()
-            .flatMap(quotas -> quotas.entrySet().stream())
-            .collect(groupingBy(Map.Entry::getKey, summarizingLong(Map.Entry::getValue)));
-    byBroker.forEach(
-        (address, shares) -> {
-          double equalPerMs = (double) shares.getSum() / 1e3 / (double) (shares.getCount() + 1);
-          brokerAt(address, nowMs).quota.expectAsNewcomer(equalPerMs, nowMs);
+  /** Tells a process that has just started what {@link #quotas} it may expect beside the others. */
+  synchronized void expectAsNewcomer(Map<String, Long> shares, long nowMs) {
+    shares.forEach(
+        (address, share) -> {
+          if (brokerAt(address, nowMs).quota.expectAsNewcomer((double) share / 1e3, nowMs)) {
+            LOG.info(
+                "If it shares the others' quota at {}, this node expects {} bytes/s",
+                address,
+                share);
+          }
         });
   }
 

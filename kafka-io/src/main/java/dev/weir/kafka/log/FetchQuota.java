@@ -100,12 +100,16 @@ final class FetchQuota {
    * Tells a process that has just started what it may expect beside the others. It has too few
    * bytes in the broker's window to show its share. This counts only once it is throttled itself,
    * since it may have a quota of its own.
+   *
+   * @return false if it has been told before, which then stands
    */
-  void expectAsNewcomer(double bytesPerMs, long nowMs) {
-    if (newcomersPerMs == 0) {
-      newcomersPerMs = bytesPerMs;
-      newUntilMs = nowMs + WINDOW_MS;
+  boolean expectAsNewcomer(double bytesPerMs, long nowMs) {
+    if (newcomersPerMs != 0) {
+      return false;
     }
+    newcomersPerMs = bytesPerMs;
+    newUntilMs = nowMs + WINDOW_MS;
+    return true;
   }
 
   /** The least share that it takes, while all that it knows is from its first seconds. */

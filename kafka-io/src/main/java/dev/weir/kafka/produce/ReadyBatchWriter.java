@@ -176,6 +176,10 @@ public final class ReadyBatchWriter {
     }
   }
 
+  public int recordsInOpenBatch() {
+    return count;
+  }
+
   /** Hands on the open batch, if there is one. */
   public void endBatch() {
     if (count == 0) {

@@ -122,7 +122,7 @@ class FetchQuotaTest {
   @Test
   void othersQuotasDoNotSlowANewNodeThatIsNeverThrottled() {
     FetchGate gate = new FetchGate();
-    gate.joinOthers(List.of(Map.of(BROKER, 1000L)), nowMs);
+    gate.expectAsNewcomer(Map.of(BROKER, 1000L), nowMs);
 
     assertThat(gate.paceBytesPerMs(BROKER, nowMs)).isInfinite();
   }
@@ -139,7 +139,8 @@ class FetchQuotaTest {
       broker.run(burstSeconds);
       Client second = broker.connect(new FetchGate(), 3000);
       broker.run(2);
-      second.gate.joinOthers(List.of(first.gate.quotas(broker.nowMs)), broker.nowMs);
+      long half = first.gate.quotas(broker.nowMs).get(BROKER) / 2;
+      second.gate.expectAsNewcomer(Map.of(BROKER, half), broker.nowMs);
       broker.run(8);
       broker.run(10);
       least = Math.min(least, second.fetched / 10e3 / broker.quotaPerMs);

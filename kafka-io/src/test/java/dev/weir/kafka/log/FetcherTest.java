@@ -10,6 +10,8 @@ import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.EventBlock;
 import dev.weir.kafka.ThreadProgress;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.batch.RecordIterator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

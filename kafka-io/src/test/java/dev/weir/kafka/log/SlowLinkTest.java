@@ -193,7 +193,10 @@ class SlowLinkTest {
     assertThat(admit()).hasValue(Integer.MAX_VALUE);
   }
 
-  /** Nothing shows that a link has slowed until a response has crossed it. See docs/limits.md. */
+  /**
+   * Nothing shows that a link has slowed until a response has crossed it. See
+   * docs/concepts/limits.md.
+   */
   @Test
   void onlyTheFirstFetchOnALinkThatHasJustSlowedIsLarge() {
     arrive(new FetchTiming(1_000_000, 1, 5, 0));

@@ -18,7 +18,7 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.utils.Utils;
 
 /** Speaks Kafka's protocol on a socket, with the answers that a test gives it. */
-final class StubBroker {
+public final class StubBroker {
 
   private StubBroker() {}
 
@@ -26,7 +26,8 @@ final class StubBroker {
    * Serves in the background until the socket is closed. Answers come one byte at a time, and a
    * null one ends the connection.
    */
-  static void accept(ServerSocket server, long msForEachByte, UnaryOperator<ApiMessage> answers) {
+  public static void accept(
+      ServerSocket server, long msForEachByte, UnaryOperator<ApiMessage> answers) {
     inBackground(
         () -> {
           while (true) {

@@ -22,7 +22,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench}. The method is in docs/benchmarks.md. */
+/** {@code weir bench}. The method is in docs/internals/benchmarks.md. */
 @Command(
     name = "bench",
     description = "Measure good answers for each CPU-second, on real processes and a fresh broker.",
@@ -128,7 +128,7 @@ public final class BenchCommand {
       @Option(
               names = "--svg",
               paramLabel = "FILE",
-              defaultValue = "docs/images/load.svg",
+              defaultValue = "load.svg",
               description = "Default: ${DEFAULT-VALUE}.")
           Path svg)
       throws IOException, InterruptedException {

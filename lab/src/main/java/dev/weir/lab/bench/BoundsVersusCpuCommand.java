@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench overload}. The method is in docs/benchmarks.md. */
+/** {@code weir bench overload}. The method is in docs/internals/benchmarks.md. */
 @Command(
     name = "overload",
     description = "Measure the width of bounds as the CPU falls below what exact answers need.")

@@ -24,7 +24,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench inputs}. The method is in docs/benchmarks.md. */
+/** {@code weir bench inputs}. The method is in docs/internals/benchmarks.md. */
 @Command(
     name = "inputs",
     description = {

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench many-groups}. The method is in docs/benchmarks.md. */
+/** {@code weir bench many-groups}. The method is in docs/internals/benchmarks.md. */
 @Command(
     name = "many-groups",
     showDefaultValues = true,

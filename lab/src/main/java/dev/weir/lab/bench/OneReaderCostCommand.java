@@ -15,7 +15,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench share}. The method is in docs/benchmarks.md. */
+/** {@code weir bench share}. The method is in docs/internals/benchmarks.md. */
 @Command(
     name = "share",
     description = {

@@ -96,7 +96,7 @@ final class OverloadCurvePlot {
             .collect(groupingBy(Run::series, LinkedHashMap::new, toList()));
     return new Figure(
         "A fivefold burst, with CPU as a share of what Weir needs to answer it exactly. Nodes sized for normal load have 30%."
-            + "\nEach point is the burst's worst window, in the median run. Delays of 30 s and 40 s are where the benchmark stopped waiting.",
+            + "\nEach point is the burst's worst window, in the median run.",
         3,
         List.of(
             chart(

@@ -1,5 +1,5 @@
 /**
  * Benchmarks that run Weir and its rivals as real processes on the same load. See
- * docs/benchmarks.md.
+ * docs/internals/benchmarks.md.
  */
 package dev.weir.lab.bench;

@@ -4,7 +4,7 @@ import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.recount.TimeRangeRecount;
+import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;

@@ -1,2 +1,2 @@
-/** Breaks a real cluster under load, and records what happens. See docs/faults.md. */
+/** Breaks a real cluster under load, and records what happens. See docs/internals/testing.md. */
 package dev.weir.lab.faults;

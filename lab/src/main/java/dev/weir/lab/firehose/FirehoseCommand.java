@@ -19,7 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir firehose}. See docs/firehose.md. */
+/** {@code weir firehose}. See docs/internals/testing.md. */
 @Command(
     name = "firehose",
     description = "Send a large load for little CPU, and judge the results as they come.",

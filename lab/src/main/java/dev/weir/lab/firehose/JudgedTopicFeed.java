@@ -2,6 +2,7 @@ package dev.weir.lab.firehose;
 
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,16 +19,21 @@ import org.apache.kafka.common.errors.TimeoutException;
 /**
  * Follows a topic's committed records from a time on, and notes when each arrived. Each partition
  * has a consumer and a thread, which parses nothing, so that no record waits for work on another.
- * The topic need not exist yet.
+ * They keep only offsets and times, and the records are read again when they are asked for, since a
+ * judge that is slower than the topic would fill any heap. The topic need not exist yet.
  */
 final class JudgedTopicFeed implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** Some records, and when they were here. */
   record Arrival(long atMs, List<ConsumerRecord<byte[], byte[]>> records) {}
 
-  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+  private record Sighting(long atMs, TopicPartition partition, long firstOffset, int records) {}
+
+  private final Queue<Sighting> sightings = new ConcurrentLinkedQueue<>();
+  private final KafkaConsumer<byte[], byte[]> rereader;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final KafkaSettings kafka;
   private final long fromMs;
@@ -36,6 +42,9 @@ final class JudgedTopicFeed implements AutoCloseable {
   JudgedTopicFeed(KafkaSettings kafka, String topic, long fromMs) {
     this.kafka = kafka;
     this.fromMs = fromMs;
+    rereader =
+        kafka.consumer(
+            Map.of("fetch.max.wait.ms", 0, "max.poll.records", 10_000, "receive.buffer.bytes", -1));
     threads.execute(() -> follow(new TopicPartition(topic, 0)));
   }
 
@@ -44,7 +53,21 @@ final class JudgedTopicFeed implements AutoCloseable {
     if (failure != null) {
       throw failure;
     }
-    return Optional.ofNullable(arrivals.poll());
+    return Optional.ofNullable(sightings.poll()).map(this::readAgain);
+  }
+
+  private Arrival readAgain(Sighting seen) {
+    rereader.assign(List.of(seen.partition()));
+    rereader.seek(seen.partition(), seen.firstOffset());
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    while (records.size() < seen.records()) {
+      var polled = rereader.poll(PATIENCE);
+      if (polled.isEmpty() && polled.nextOffsets().isEmpty()) {
+        throw new TimeoutException("Could not read again " + seen);
+      }
+      polled.forEach(records::add);
+    }
+    return new Arrival(seen.atMs(), records.subList(0, seen.records()));
   }
 
   private void follow(TopicPartition partition) {
@@ -67,7 +90,8 @@ final class JudgedTopicFeed implements AutoCloseable {
       while (true) {
         var records = consumer.poll(PAUSE).records(partition);
         if (!records.isEmpty()) {
-          arrivals.add(new Arrival(System.currentTimeMillis(), records));
+          long atMs = System.currentTimeMillis();
+          sightings.add(new Sighting(atMs, partition, records.get(0).offset(), records.size()));
         }
       }
     } catch (InterruptedException closed) {
@@ -98,5 +122,6 @@ final class JudgedTopicFeed implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    KafkaSettings.closeNow(rereader);
   }
 }

@@ -79,7 +79,7 @@ final class ApiPage {
   private String write() {
     var page = new MarkdownPage("HTTP API", "the gateway's openapi.json");
     page.paragraph(
-        "A gateway's `/openapi.json` also describes each field of the answers. [The guide](../api.md) has examples, and says what the answers mean.");
+        "A gateway's `/openapi.json` also describes each field of the answers. [The guide](../how-to/read-results.md) has examples, and says what the answers mean.");
     page.table(List.of("Path", "Gives", "Parameters"), requests);
     page.heading("Parameters");
     page.paragraph(

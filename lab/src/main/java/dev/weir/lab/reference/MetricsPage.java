@@ -14,7 +14,7 @@ final class MetricsPage {
   static String text() {
     var page = new MarkdownPage("Metrics", "Metric.java");
     page.paragraph(
-        "A node serves those of its roles and its job at `/metrics`. See [watching](../operating.md#watching).");
+        "A node serves those of its roles and its job at `/metrics`. See [monitoring](../how-to/monitor.md).");
     page.table(
         List.of("Metric", "Meaning"), Stream.of(Metric.values()).map(MetricsPage::row).toList());
     return page.toString();

@@ -1,2 +1,2 @@
-/** {@code weir simulate}. See docs/simulator.md. */
+/** {@code weir simulate}. See docs/internals/testing.md. */
 package dev.weir.lab.sim;

@@ -11,7 +11,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.recount.RecountThreads;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -39,7 +39,7 @@ class IdleComposerIT {
 
   @Test
   void aStandbyAbortsTheReceiptThatADeadLeaderLeftOpen() {
-    String id = TransactionalId.nameOfComposers(topics, JobManifest.FORMAT, false);
+    String id = WriterIds.nameOfComposers(topics, JobManifest.FORMAT, false);
     try (Admin admin = kafka.admin();
         var leader =
             kafka.producer(Map.of("transactional.id", id, "transaction.timeout.ms", 600_000))) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.follow.TopicTailer;
+import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.lab.e2e.SharedKafka;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +29,8 @@ class UnmarkedResultsIT {
     }
     var results = new UnmarkedResults();
     try (var writer = kafka.patient().producer(Map.of("transactional.id", TOPIC));
-        var log = new TopicTailer(kafka, TOPIC, new long[1], (batch, any) -> results.take(batch))) {
+        var log =
+            new BatchFollower(kafka, TOPIC, new long[1], (batch, any) -> results.take(batch))) {
       byte[] value = "{\"kind\":\"receipt\"}".getBytes(UTF_8);
       writer.initTransactions();
       writer.beginTransaction();

@@ -10,8 +10,8 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.log.TopicEnds;
-import dev.weir.kafka.log.TopicEndsProbe;
+import dev.weir.kafka.probe.TopicEnds;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.lab.e2e.SharedKafka;
 import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.JobFile;
@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -46,6 +47,8 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keepers on a real broker, taking turns on one thread, with a clock that the test can advance. */
 class TableKeeperIT {
@@ -65,6 +68,9 @@ class TableKeeperIT {
 
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final String UNKNOWN = "unknown";
+
+  /** A second that comes after any outage of these tests, however slowly they run. */
+  private static final int LATER = 3600;
 
   private final KafkaSettings kafka = SharedKafka.get().settings();
   private final String name = "t" + UUID.randomUUID();
@@ -136,6 +142,7 @@ class TableKeeperIT {
     aheadMs = 60_000;
 
     TableKeeper after = start();
+    settle();
     long paneMs = settle();
 
     TableRows rows = after.history().rowsAt(paneMs).orElseThrow();
@@ -152,42 +159,166 @@ class TableKeeperIT {
 
     TableRows rows = rowsAfterOutage();
 
-    assertThat(ownersAt(rows, "moving", 0, 30, 40)).containsExactly("first", UNKNOWN, "third");
+    assertThat(ownersAt(rows, "moving", 0, 30, LATER)).containsExactly("first", UNKNOWN, "third");
   }
 
   @Test
-  void compactionLeavesInDoubtOnlyTheKeysWrittenAfterItsGapAndOnlyUntilThen() {
+  void compactionLeavesInDoubtOnlyTheKeysWrittenAfterItsGapAndOnlyForTheOutage() {
     runAndStop();
     putAt(15, "early", "first");
     putAt(20, "moving", "second");
     putAt(25, "new", "first");
     putAt(30, "moving", "third");
-    configure("segment.ms", "1000");
-    configure("min.cleanable.dirty.ratio", "0");
-    configure("cleanup.policy", "compact");
-    AtomicInteger seconds = new AtomicInteger(100);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .pollInterval(Duration.ofMillis(500))
-        .until(
-            () -> {
-              // Its segment rolls, so the cleaner can begin.
-              putAt(seconds.addAndGet(2), "filler" + seconds, "first");
-              return !offsetsInTopic().contains(3L);
-            });
+    compactAway(3);
 
     TableRows live = rowsAfterOutage();
 
     for (TableRows rows :
         List.of(live, new PastRows(kafka, table, () -> 0).require(nowMs() - 20_000))) {
-      assertThat(ownersAt(rows, "moving", 14, 15, 29, 30))
-          .containsExactly("first", UNKNOWN, UNKNOWN, "third");
-      assertThat(ownersAt(rows, "new", 14, 22, 25)).containsExactly(null, UNKNOWN, "first");
+      assertThat(ownersAt(rows, "moving", 0, 1, 29, 50, LATER))
+          .containsExactly("first", UNKNOWN, UNKNOWN, UNKNOWN, "third");
+      assertThat(ownersAt(rows, "new", 0, 22, LATER)).containsExactly(null, UNKNOWN, "first");
       assertThat(ownersAt(rows, "early", 14, 22)).containsExactly(null, "first");
       assertThat(ownersAt(rows, "staying", 14, 22, 30)).containsOnly("first");
       assertThat(ownersAt(rows, "never", 14, 22, 30)).containsOnlyNulls();
     }
     assertThat(live.badRows()).isZero();
+    assertThat(ownerOf(live, "moving", nowMs())).isEqualTo("third");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-100, -15})
+  void aLostValueIsInDoubtHoweverWrongItsProducersClockIs(int aheadSeconds) {
+    runAndStop();
+    putAt(20 + aheadSeconds, "moving", "second");
+    putAt(40 + aheadSeconds, "moving", "third");
+    deleteBefore(name, 3);
+
+    assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 20, 39, LATER))
+        .containsExactly("first", UNKNOWN, UNKNOWN, "third");
+  }
+
+  @Test
+  void aChangeThatSurvivesAnOutageHoldsFromItsTimestampButNotBeforeThatOutage() {
+    runAndStop();
+    putAt(-100, "staying", "second");
+    putAt(20, "moving", "second");
+
+    TableRows rows = rowsAfterOutage();
+
+    assertThat(ownersAt(rows, "staying", 0, 1)).containsExactly("first", "second");
+    assertThat(ownersAt(rows, "moving", 19, 20)).containsExactly("first", "second");
+  }
+
+  @Test
+  void aValueInAnotherPartitionDoesNotEndOrHideTheDoubtOfALostOne() {
+    KafkaFutures.await(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all());
+    runAndStop();
+    putAt(10, "moving", "lost");
+    putAt(30, "moving", "last");
+    putAfresh(1, 20, "moving", "elsewhere");
+    deleteBefore(name, 3);
+
+    assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 15, 25, LATER))
+        .containsExactly("first", UNKNOWN, UNKNOWN, "last");
+  }
+
+  @Test
+  void aLostValueMayHaveReplacedAnyRowIfKeysDoNotNameRows() {
+    KafkaFutures.await(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all());
+    stoppedMs = nowMs();
+    putAfresh(1, 0, "other", "first");
+    runAndStop();
+    for (String id : List.of("other", "new")) {
+      byte[] value = "{\"id\":\"%s\",\"owner\":\"second\"}".formatted(id).getBytes(UTF_8);
+      KafkaFutures.await(producer.send(new ProducerRecord<>(name, 0, new byte[] {'7'}, value)));
+    }
+    deleteBefore(name, 3);
+
+    assertThat(ownersAt(rowsAfterOutage(), "other", 0, 20, LATER))
+        .containsExactly("first", UNKNOWN, "first");
+  }
+
+  @Test
+  void theFirstCopyReadsOnToTheRecordThatDisplacedOneBeforeItWasRead() {
+    outrunConsumers();
+    put("last", "first");
+    TableRows rows =
+        firstCopyDuring(
+            () -> {
+              outrunConsumers();
+              put("last", "second");
+              deleteBefore(name, 6);
+            });
+
+    assertThat(ownerOf(rows, "last", 0)).isEqualTo("second");
+  }
+
+  @Test
+  void aFirstCopyThatOutlastsATombstoneDoesNotKeepItsRow() {
+    configure("delete.retention.ms", "1000");
+    outrunConsumers();
+    put("moving", null);
+    put("staying", "second");
+    TableRows rows =
+        firstCopyDuring(
+            () -> {
+              deleteBefore(name, 6);
+              aheadMs = 60_000;
+            });
+
+    assertThat(ownerOf(rows, "moving", 0)).isNull();
+    assertThat(ownerOf(rows, "staying", 0)).isEqualTo("second");
+  }
+
+  @Test
+  void afterATopicWasDeletedInAnOutageNoRowIsKnownUntilItIsWrittenAgain() {
+    runAndStop();
+    putAt(10, "moving", "second");
+    putAt(10, "new", "first");
+    deleteTopic();
+
+    TableRows rows = rowsAfterOutage();
+    assertThat(ownersAt(rows, "moving", 0, 20, LATER)).containsExactly("first", UNKNOWN, UNKNOWN);
+    assertThat(ownersAt(rows, "new", 0, 20, LATER)).containsExactly(null, UNKNOWN, UNKNOWN);
+
+    createTopicAgain();
+    putAfresh(0, 70, "moving", "third");
+    runUntil(() -> ownersAt(rows, "moving", LATER).contains("third"));
+    aheadMs += 10_000;
+    runUntil(() -> rows.badRows() == 0);
+    assertThat(ownersAt(rows, "moving", 20, LATER)).containsExactly(UNKNOWN, "third");
+    assertThat(ownersAt(rows, "staying", 20, LATER)).containsExactly(UNKNOWN, null);
+  }
+
+  @Test
+  void aTopicThatWasMadeAgainInAnOutageLeavesEveryRowOfThatInDoubt() {
+    TableHistory history = runAndStop();
+    putAt(10, "moving", "second");
+    deleteTopic();
+    createTopicAgain();
+    putAfresh(0, 30, "moving", "third");
+    aheadMs = 60_000;
+    TableRows rows = history.rows();
+
+    SourceReach halfway = copyUntil(rows, history.source(), any -> rows.badRows() > 0);
+    copyUntil(rows, halfway, reach -> reach.freshMs() > stoppedMs);
+
+    assertThat(ownersAt(rows, "moving", 0, 20, LATER)).containsExactly("first", UNKNOWN, "third");
+    assertThat(ownersAt(rows, "staying", 0, 20)).containsExactly("first", UNKNOWN);
+  }
+
+  @Test
+  void aTableWhoseTopicWasSeenToGoKeepsItsRowsThroughALaterOutage() {
+    TableKeeper keeper = start();
+    settle();
+    deleteTopic();
+    runUntil(() -> keeper.history().source().isAbsent());
+    keeper.finish();
+    keepers.clear();
+    stoppedMs = keeper.history().settledMs();
+
+    assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 20, LATER)).containsOnly("first");
   }
 
   @Test
@@ -232,18 +363,18 @@ class TableKeeperIT {
     putAt(30, "staying", "first");
     deleteBefore(name, 4);
 
-    assertThat(ownersAt(rowsAfterOutage(), "brief", 0, 17, 30))
+    assertThat(ownersAt(rowsAfterOutage(), "brief", 0, 17, LATER))
         .containsExactly(null, UNKNOWN, null);
   }
 
   @Test
-  void aRowWhoseTombstoneIsGoneIsUnknownUntilTheEndOfTheGap() {
+  void aRowWhoseTombstoneIsGoneIsUnknownForTheOutage() {
     runAndStop();
     putAt(20, "moving", null);
     putAt(30, "staying", "first");
     deleteBefore(name, 3);
 
-    assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 17, 30))
+    assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 17, LATER))
         .containsExactly("first", UNKNOWN, null);
   }
 
@@ -252,17 +383,14 @@ class TableKeeperIT {
     TableKeeper keeper = start();
     settle();
     stoppedMs = keeper.history().settledMs();
-    // More than its consumer can have asked for already.
-    for (int i = 0; i < 3; i++) {
-      putAt(1, "staying", "x".repeat(600_000));
-    }
+    outrunConsumers();
     putAt(20, "moving", null);
     putAt(30, "staying", "first");
     deleteBefore(name, 6);
     aheadMs = 60_000;
     settle();
 
-    assertThat(ownersAt(keeper.history().rows(), "moving", 0, 17, 30))
+    assertThat(ownersAt(keeper.history().rows(), "moving", 0, 17, LATER))
         .containsExactly("first", UNKNOWN, null);
   }
 
@@ -276,11 +404,12 @@ class TableKeeperIT {
     aheadMs = 60_000;
     TableRows rows = history.rows();
 
-    SourceReach halfway = copyUntil(rows, history.source(), "staying", "second");
-    copyUntil(rows, halfway, "moving", "third");
+    SourceReach halfway =
+        copyUntil(rows, history.source(), any -> ownersAt(rows, "staying", 50).contains("second"));
+    copyUntil(rows, halfway, reach -> reach.freshMs() > stoppedMs);
 
-    assertThat(ownersAt(rows, "moving", 0, 25, 30)).containsExactly("first", UNKNOWN, "third");
-    assertThat(ownersAt(rows, "staying", 0, 17, 20)).containsExactly("first", UNKNOWN, "second");
+    assertThat(ownersAt(rows, "moving", 0, 25, LATER)).containsExactly("first", UNKNOWN, "third");
+    assertThat(ownersAt(rows, "staying", 0, 17, LATER)).containsExactly("first", UNKNOWN, "second");
   }
 
   @Test
@@ -429,6 +558,67 @@ class TableKeeperIT {
     return keeper.history();
   }
 
+  /** Makes a first copy, one record at a time, and interrupts it after the first. */
+  private TableRows firstCopyDuring(Runnable interruption) {
+    TableRows rows = new TableRows(table);
+    AtomicBoolean isOver = new AtomicBoolean();
+    try (var copier =
+        new TableCopier(
+            kafka, new TopicEndsProbe(kafka, name), table, SourceReach.NOTHING, nowMs())) {
+      runUntil(
+          () -> {
+            rows.apply(copier.next(rows, 0, 0, 16, nowMs()));
+            if (rows.rows() > 0 && !isOver.getAndSet(true)) {
+              interruption.run();
+            }
+            return copier.reach().freshMs() > 0;
+          });
+    }
+    return rows;
+  }
+
+  /** Writes three records, which are more than a consumer can have asked for already. */
+  private void outrunConsumers() {
+    for (int i = 0; i < 3; i++) {
+      put("staying", "x".repeat(600_000));
+    }
+  }
+
+  private void compactAway(long offset) {
+    configure("segment.ms", "1000");
+    configure("min.cleanable.dirty.ratio", "0");
+    configure("cleanup.policy", "compact");
+    AtomicInteger seconds = new AtomicInteger(200);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              // Its segment rolls, so the cleaner can begin.
+              putAt(seconds.addAndGet(2), "filler" + seconds, "first");
+              return !offsetsInTopic().contains(offset);
+            });
+  }
+
+  private void deleteTopic() {
+    KafkaFutures.await(admin.deleteTopics(List.of(name)).all());
+    runUntil(() -> !KafkaFutures.await(admin.listTopics().names()).contains(name));
+  }
+
+  private void createTopicAgain() {
+    KafkaFutures.await(admin.createTopics(List.of(new NewTopic(name, 1, (short) 1))).all());
+  }
+
+  /** With a producer that knows the topic as it is now. */
+  private void putAfresh(int partition, int second, String id, String owner) {
+    long stampMs = stoppedMs + 1000L * second;
+    try (var informed = kafka.patient().producer(Map.of("metadata.max.age.ms", 100))) {
+      KafkaFutures.await(
+          informed.send(
+              new ProducerRecord<>(name, partition, stampMs, id.getBytes(UTF_8), valueOf(owner))));
+    }
+  }
+
   private TableRows rowsAfterOutage() {
     aheadMs = 60_000;
     TableKeeper keeper = start();
@@ -436,14 +626,14 @@ class TableKeeperIT {
     return keeper.history().rowsAt(paneMs).orElseThrow();
   }
 
-  /** Copies one record at a time, and stops at a row. */
-  private SourceReach copyUntil(TableRows rows, SourceReach from, String id, String owner) {
+  /** Copies one record at a time, until it has come far enough. */
+  private SourceReach copyUntil(TableRows rows, SourceReach from, Predicate<SourceReach> isEnough) {
     try (var copier =
         new TableCopier(kafka, new TopicEndsProbe(kafka, name), table, from, nowMs())) {
       runUntil(
           () -> {
             rows.apply(copier.next(rows, stoppedMs + 1, nowMs(), 16, nowMs()));
-            return ownersAt(rows, id, 50).contains(owner);
+            return isEnough.test(copier.reach());
           });
       return copier.reach();
     }

@@ -3,7 +3,7 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.engine.NodeStatus;
+import dev.weir.engine.status.NodeStatus;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

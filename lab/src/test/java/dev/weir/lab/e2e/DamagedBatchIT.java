@@ -17,9 +17,9 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.follow.TopicTailer;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -151,7 +151,7 @@ class DamagedBatchIT {
   private static List<Long> tailedOffsets(LocalKafka kafka) {
     List<Long> offsets = new ArrayList<>();
     try (var log =
-        new TopicTailer(
+        new BatchFollower(
             kafka.settings(),
             TOPICS.results(),
             new long[1],

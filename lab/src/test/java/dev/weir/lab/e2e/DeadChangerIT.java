@@ -7,7 +7,7 @@ import dev.weir.cli.local.LocalKafka;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.transaction.FencedWriter;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
@@ -37,7 +37,7 @@ class DeadChangerIT {
       NewTopic nextLedger = new NewTopic(site.topics().ofVersion(2).ledger(), 1, (short) 1);
       admin.createTopics(List.of(nextLedger)).all().get();
 
-      var id = TransactionalId.ofChangers(site.kafka(), admin, site.topics(), 1);
+      var id = WriterIds.ofChangers(site.kafka(), admin, site.topics(), 1);
       var changer = new FencedWriter(site.kafka(), id, () -> WriterTimeouts.OF_CHANGES);
       changer.claim();
       var seal = new JobVersionSealer(site.kafka(), admin, first, job);

@@ -9,6 +9,8 @@ import dev.weir.gateway.health.Trouble;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
@@ -43,6 +45,24 @@ class FetchQuotaIT {
     }
   }
 
+  @Test
+  void aNewNodeHearsOfTheQuotaWhileItWarmsUpAndExpectsHalf(@TempDir Path folder) throws Exception {
+    try (Site site = new Site(folder, "8s");
+        Admin admin = site.kafka().admin()) {
+      ChildProcess first = learnAQuota(site, admin, "LogAppendTime", "batch.size=16384");
+      String broker = site.status().nodes().get(0).fetchQuotas().keySet().iterator().next();
+      await().atMost(Site.PATIENCE).until(() -> first.output().contains("The node is warm"));
+
+      ChildProcess second = startNode(site);
+
+      var line = Pattern.compile(Pattern.quote(broker) + ", this node expects (\\d+) bytes/s");
+      Matcher expected =
+          await().atMost(Site.PATIENCE).until(() -> line.matcher(second.output()), Matcher::find);
+      assertThat(Long.parseLong(expected.group(1)) / QUOTA_BYTES_PER_SECOND)
+          .isStrictlyBetween(0.0, 0.65);
+    }
+  }
+
   /** The quota allows each partition under four of the generator's batches in a window. */
   @Test
   @ExpectedToFail(
@@ -69,8 +89,7 @@ class FetchQuotaIT {
         .alterClientQuotas(List.of(new ClientQuotaAlteration(readers, List.of(limit))))
         .all()
         .get();
-    Path client = site.write("client.properties", "client.id=" + site.input());
-    ChildProcess node = site.startNode("--roles", "reader,merger", "--kafka-config", client);
+    ChildProcess node = startNode(site);
     site.awaitWindowsPast(0);
     site.start(
         "generate",
@@ -90,6 +109,11 @@ class FetchQuotaIT {
                     .extracting(Trouble::subject)
                     .contains("fetch quota"));
     return node;
+  }
+
+  private static ChildProcess startNode(Site site) throws Exception {
+    Path client = site.write("client.properties", "client.id=" + site.input());
+    return site.startNode("--roles", "reader,merger", "--kafka-config", client);
   }
 
   private static boolean isShedInTime(WindowSummary window) {

@@ -20,7 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/getting-started.md as a reader would, changing only its ports and its folder. */
+/**
+ * Follows docs/start/getting-started.md as a reader would, changing only its ports and its folder.
+ */
 class GettingStartedIT {
 
   /** The commands that keep their terminal, and what each prints when the reader may go on. */
@@ -52,7 +54,7 @@ class GettingStartedIT {
   @Test
   void everyCommandWorksAndTheResultsAreThoseShown() throws IOException {
     String page =
-        Files.readString(InstallDirectory.path().resolve("docs/getting-started.md"))
+        Files.readString(InstallDirectory.path().resolve("docs/start/getting-started.md"))
             .replaceAll("\\b9092\\b", Integer.toString(FreePorts.freePair()))
             .replaceAll("\\b8080\\b", Integer.toString(FreePorts.free()))
             .replace("/tmp/weir", folder.toString());

@@ -47,7 +47,9 @@ class MetricNamesIT {
 
       for (String file :
           List.of(
-              "deploy/prometheus/alerts.yaml", "deploy/grafana/weir.json", "docs/operating.md")) {
+              "deploy/prometheus/alerts.yaml",
+              "deploy/grafana/weir.json",
+              "docs/how-to/deploy.md")) {
         List<String> named = metrics(Files.readString(InstallDirectory.path().resolve(file)));
         assertThat(named).as(file).isNotEmpty().isSubsetOf(metrics(served));
       }

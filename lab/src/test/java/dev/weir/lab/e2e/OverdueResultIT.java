@@ -10,7 +10,7 @@ import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.transaction.FencedWriter;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -43,7 +43,7 @@ class OverdueResultIT {
     var partition = new TopicPartition(topics.results(), 0);
     try (Admin admin = kafka.admin()) {
       admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
-      var id = TransactionalId.ofLateMarkers(kafka, admin, topics, 0);
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
       try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
           var results = new ReceiptWriter(kafka, writer, partition, () -> nowMs)) {
         writer.claim();

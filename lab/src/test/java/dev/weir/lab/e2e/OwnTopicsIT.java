@@ -8,7 +8,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
@@ -168,8 +168,7 @@ class OwnTopicsIT {
       forgotten
           .send(
               inOneCommitOf(
-                  TransactionalId.nameOfComposers(topics, JobManifest.FORMAT, false),
-                  topics.results()))
+                  WriterIds.nameOfComposers(topics, JobManifest.FORMAT, false), topics.results()))
           .get();
 
       awaitBothQueriesPast(System.currentTimeMillis());

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.FreePorts;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.log.PartitionCountProbe;
+import dev.weir.kafka.probe.PartitionCountProbe;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;

@@ -24,6 +24,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * {@code weir query} needs no job to have run, and {@code weir remove} deletes only a job's own.
@@ -124,6 +127,34 @@ class QueryAndRemoveIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-600_000, 600_000})
+  void soIsOneInWhichProducersStampedItForAWhile(long aheadMs) throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      long fromMs = System.currentTimeMillis();
+      long ownMs = fromMs + aheadMs;
+      var event = new ProducerRecord<>(site.input(), 0, ownMs, "key", EVENT.formatted("c", 1));
+      int inRange = 0;
+      for (String type : List.of("LogAppendTime", "CreateTime", "LogAppendTime")) {
+        set(admin, site.input(), "message.timestamp.type", type);
+        boolean isStampedByBroker;
+        do {
+          isStampedByBroker = producer.send(event).get().timestamp() != ownMs;
+          inRange += isStampedByBroker ? 1 : 0;
+        } while (isStampedByBroker != type.equals("LogAppendTime"));
+      }
+      long toMs = System.currentTimeMillis() + 1;
+
+      String output = Site.succeed(query(site, fromMs, toMs, "SELECT COUNT(*) FROM events"));
+
+      assertThat(rows(output)).containsExactly(inRange + "," + inRange + "," + inRange);
+      assertThat(output).containsOnlyOnce("own timestamps");
+    }
+  }
+
   private static void set(Admin admin, String topic, String name, String value) throws Exception {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
@@ -158,13 +189,16 @@ class QueryAndRemoveIT {
     }
   }
 
-  @Test
-  void aNewJobTakesOverNoTopicOfAnotherProgram() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"status, CreateTime", "plan, LogAppendTime", "job, CreateTime"})
+  void aNewJobTakesOverNoTopicOfAnotherProgram(String name, String stamps) throws Exception {
     try (Site site = new Site(folder);
         Admin admin = site.kafka().admin();
         var producer = Impressions.producer(Map.of())) {
-      String theirs = site.topics().status();
-      admin.createTopics(List.of(new NewTopic(theirs, 2, (short) 1))).all().get();
+      String theirs = site.topics().namespace() + "." + name;
+      var made = new NewTopic(theirs, 2, (short) 1);
+      made.configs(Map.of("message.timestamp.type", stamps));
+      admin.createTopics(List.of(made)).all().get();
       site.createInput(1, "CreateTime");
       producer.send(new ProducerRecord<>(theirs, 1, "order 7", "paid")).get();
 
@@ -173,6 +207,45 @@ class QueryAndRemoveIT {
       assertThat(admin.listTopics().names().get())
           .filteredOn(topic -> topic.startsWith(site.topics().namespace() + "."))
           .containsExactly(theirs);
+    }
+  }
+
+  @Test
+  void norDoesAChangedJob() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      String theirs = site.topics().ofVersion(2).plan();
+      admin.createTopics(List.of(new NewTopic(theirs, 1, (short) 1))).all().get();
+      site.createInput(1, "CreateTime");
+      producer.send(new ProducerRecord<>(theirs, "order 7", "paid")).get();
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      String changed = site.jobText().replace("AS spend", "AS cost");
+
+      MistakesIT.assertExplained(
+          site.start("apply", "--job", site.write("changed.yaml", changed), "--force"),
+          "would take over " + theirs);
+    }
+  }
+
+  @Test
+  void butItUsesResultsThatWereKeptAndHaveExpired() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      String kept = site.topics().results();
+      var made = new NewTopic(kept, 1, (short) 1);
+      made.configs(Map.of("message.timestamp.type", "LogAppendTime"));
+      admin.createTopics(List.of(made)).all().get();
+      site.createInput(1, "CreateTime");
+      producer.send(new ProducerRecord<>(kept, "{}")).get();
+      var all = Map.of(new TopicPartition(kept, 0), RecordsToDelete.beforeOffset(1));
+      admin.deleteRecords(all).all().get();
+
+      site.startNode("--roles", "reader,merger");
+
+      assertThat(site.awaitWindows(windows -> !windows.isEmpty())).isNotEmpty();
     }
   }
 

@@ -93,8 +93,8 @@ class SketchesIT {
       Stream.concat(rows(site, results), rows(site, recounts))
           .filter(row -> is(row, row.query(), "sketched"))
           .forEach(this::assertHolds);
-      assertThat(sketchedPlainWindows(site, recounts))
-          .doesNotContainAnyElementsOf(sketchedPlainWindows(site, results));
+      // One shard may miss input while the other has it all. The whole window is then recounted.
+      assertThat(sketchedPlainWindows(site, recounts)).isSubsetOf(estimatedPlainWindows(site));
       site.run("replay", "--into", site.input() + "_again");
       assertThat(texts(site, site.input() + "_again")).containsAll(texts(site, results));
     }
@@ -148,6 +148,18 @@ class SketchesIT {
   private static List<Long> sketchedPlainWindows(Site site, String topic) {
     return rows(site, topic)
         .filter(row -> is(row, "plain", "sketched"))
+        .map(RawResultRecord::windowStart)
+        .toList();
+  }
+
+  private static List<Long> estimatedPlainWindows(Site site) {
+    return site.results(site.topics().results()).stream()
+        .filter(each -> each.query().equals("plain"))
+        .filter(
+            each ->
+                each.isRow()
+                    ? !is(each, "plain", "sketched")
+                    : each.reasons().contains("missing_input"))
         .map(RawResultRecord::windowStart)
         .toList();
   }

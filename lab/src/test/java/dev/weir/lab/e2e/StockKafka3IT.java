@@ -73,7 +73,7 @@ class StockKafka3IT {
     }
   }
 
-  /** Those that docs/operating.md lists, less the one that it calls optional. */
+  /** Those that docs/how-to/secure.md lists, less those that it calls optional. */
   static List<AclBinding> leastRights() {
     return Stream.of(
             allow(ResourceType.TOPIC, "orders", READ),

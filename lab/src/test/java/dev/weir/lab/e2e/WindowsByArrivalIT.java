@@ -240,6 +240,9 @@ class WindowsByArrivalIT {
 
       assertThat(site.run("recount", "--from", fromMs, "--to", toMs + Site.WINDOW_MS))
           .contains("\"c\",\"eu\",10,10,");
+      long endMs = toMs + Site.WINDOW_MS;
+      assertThat(site.run("recount", "--from", racedMs, "--to", endMs, "--accept", "uncertain_cut"))
+          .contains("\"c\",\"eu\",10,10,");
     }
   }
 

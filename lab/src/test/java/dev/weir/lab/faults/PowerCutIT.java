@@ -12,8 +12,9 @@ import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.core.loss.InputEnds;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.recount.TimeRangeRecount;
+import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterIds;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -282,8 +283,7 @@ class PowerCutIT {
     try (Admin client = cluster.kafka().admin();
         var publisher = new Writer(usableId(TOPICS.transactionalId(0), List.of(decisions)));
         var marker =
-            new Writer(
-                TransactionalId.ofLateMarkers(cluster.kafka(), client, TOPICS, 0).current())) {
+            new Writer(WriterIds.ofLateMarkers(cluster.kafka(), client, TOPICS, 0).current())) {
       Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any loss.
       windowMs = windowOf(send().timestamp());
       power.writeBack();

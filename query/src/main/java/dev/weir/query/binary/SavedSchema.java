@@ -54,9 +54,8 @@ public final class SavedSchema {
     return !Registered.areAlike(SchemaCache.at(address).copiesOf(id));
   }
 
-  /** If a registry stays silent, this process takes its schemas with no copy for unreadable. */
-  public static void giveUpIfSilent(String address) {
-    SchemaCache.at(address).giveUpIfSilent();
+  public static void setPatience(String address, RegistryPatience patience) {
+    SchemaCache.at(address).setPatience(patience);
   }
 
   /** From now on this process reads by the copy, if the registry cannot give the schema. */

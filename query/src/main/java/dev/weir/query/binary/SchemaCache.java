@@ -100,7 +100,7 @@ final class SchemaCache {
   private final AtomicBoolean isLooking = new AtomicBoolean();
   private volatile int lastSoughtId = -1;
   private volatile int lastCheckedId = -1;
-  private volatile boolean mayGiveUp;
+  private volatile RegistryPatience patience = RegistryPatience.ENDLESS;
   private volatile boolean givenUp;
   private volatile boolean failing;
   private volatile long waitsFromNanos;
@@ -285,7 +285,7 @@ final class SchemaCache {
 
   /**
    * The schema with an id, or empty if the registry says that there is none. It waits for as long
-   * as the registry gives no answer and there is no copy, unless it may {@link #giveUpIfSilent}.
+   * as the registry gives no answer and there is no copy, or until its patience ends.
    *
    * @throws CancellationException if the thread is interrupted while it waits
    */
@@ -299,7 +299,7 @@ final class SchemaCache {
       CompletableFuture<?>[] ahead = askAhead(id);
       if (ask(id)) {
         CompletableFuture.allOf(ahead).join();
-      } else if (mayGiveUp && nanos.getAsLong() - beganNanos >= LAG_NANOS) {
+      } else if (nanos.getAsLong() - beganNanos >= patience.nanos) {
         givenUp = true;
       } else {
         pause();
@@ -308,14 +308,16 @@ final class SchemaCache {
     return Optional.ofNullable(known.get(id));
   }
 
-  /** Only for a process that refuses to answer if it meets a schema that it cannot read. */
-  void giveUpIfSilent() {
-    mayGiveUp = true;
+  void setPatience(RegistryPatience next) {
+    if (patience != next) {
+      patience = next;
+      givenUp = false;
+    }
   }
 
   /** Why an event is not read, if {@link #find} had no schema for it. */
   String whyNone(int id) {
-    return givenUp
+    return givenUp && patience == RegistryPatience.OF_COMMAND
         ? "schema %d%sthe registry at %s does not answer"
             .formatted(id, Decoder.UNREADABLE_SCHEMA, registry.address())
         : Decoder.NO_SCHEMA + id;

@@ -1,2 +1,4 @@
-/** Avro and Protobuf, with a schema from the job or from a registry. See docs/formats.md. */
+/**
+ * Avro and Protobuf, with a schema from the job or from a registry. See docs/reference/formats.md.
+ */
 package dev.weir.query.binary;

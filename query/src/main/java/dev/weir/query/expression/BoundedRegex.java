@@ -1,78 +1,49 @@
 package dev.weir.query.expression;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
+import com.google.re2j.Pattern;
+import dev.weir.query.expression.BacktrackingSearch.GaveUp;
 
 /**
  * A regular expression with RE2's meaning, whose time is linear in the text. Any thread may use it.
  *
- * <p>RE2/J alone guarantees that, but on everyday patterns the JDK's backtracking engine is several
- * times faster (journal/regular-expressions.md). So the JDK's is tried first where the two must
- * agree: on printable ASCII, with a pattern that repeats no group and so needs no stack. It gets a
- * fixed number of steps for each character, after which RE2/J starts again.
+ * <p>RE2/J alone guarantees that, but on everyday patterns backtracking is many times faster
+ * (journal/other-jobs-faster.md). So a {@link BacktrackingSearch} is tried first, if the pattern
+ * has no rare syntax. It gets a fixed number of steps for each character, after which RE2/J starts
+ * again.
  */
 final class BoundedRegex {
 
   private static final int STEPS_PER_CHARACTER = 40;
 
-  /** Enough to replace in any text of 200 characters, even if each match reads to its end. */
+  /** Enough to replace in any short text, even if each match reads to its end. */
   private static final int SPARE_STEPS_TO_REPLACE = 100_000;
 
-  /** One character, or one of a class. Classes neither nest nor intersect. */
-  private static final String ATOM =
-      "(?:[ -~&&[^\\\\\\[\\](){}|^$*+?]]|\\\\[\\p{Punct}dDwWsS]"
-          + "|\\[\\^?+(?:[ -~&&[^\\\\\\[\\]&]]|&(?!&)|\\\\\\p{Punct}|\\\\[dws](?!-[^]]))++])";
+  private static final int SHORT_TEXT = 200;
 
-  private static final String REPEAT = "(?:[*+?]|\\{(?:0|[1-9]\\d*+)(?:,(?:[1-9]\\d*+)?)?})\\??+";
+  private final Pattern linear;
+  private final int groupCount;
 
-  /** The part of the syntax that both engines share, in which a group is at most optional. */
-  private static final Pattern PORTABLE =
-      Pattern.compile(
-          "(?:\\(\\?i\\))?+(?:"
-              + ATOM
-              + "(?:"
-              + REPEAT
-              + ")?+|\\((?:\\?:)?+|\\)\\??+|[|^$]|\\\\b)*+");
+  // Both are null if the pattern is left to RE2/J.
+  private final RegexStep first;
+  private final RegexOpenings openings;
 
-  private final com.google.re2j.Pattern linear;
-
-  /** Null if the pattern is not portable. */
-  private final Pattern backtracking;
-
-  /** Thrown without a stack trace, since it is only a way out of the matcher. */
-  private static final class GaveUp extends RuntimeException {
-
-    private static final long serialVersionUID = 1;
-
-    GaveUp() {
-      super(null, null, false, false);
-    }
-  }
-
-  /**
-   * Text that gives up when it has been read too often, or perhaps at a character that is not
-   * plain.
-   */
+  /** Text that gives up when it has been read too often. */
   private static final class MeteredText implements CharSequence {
 
     private final String text;
-    private final boolean plainOnly;
     private long stepsLeft;
 
-    MeteredText(String text, boolean plainOnly, int spareSteps) {
+    MeteredText(String text) {
       this.text = text;
-      this.plainOnly = plainOnly;
-      stepsLeft = STEPS_PER_CHARACTER * (text.length() + 1L) + spareSteps;
+      stepsLeft = stepsFor(text) + SPARE_STEPS_TO_REPLACE;
     }
 
     @Override
     public char charAt(int index) {
-      char read = text.charAt(index);
-      if (--stepsLeft < 0 || (plainOnly && (read < ' ' || read > '~'))) {
+      if (--stepsLeft < 0) {
         throw new GaveUp();
       }
-      return read;
+      return text.charAt(index);
     }
 
     @Override
@@ -93,31 +64,29 @@ final class BoundedRegex {
 
   /** Throws RE2/J's own exception if the pattern is not in RE2's syntax. */
   BoundedRegex(String regex) {
-    linear = com.google.re2j.Pattern.compile(regex);
-    backtracking = PORTABLE.matcher(regex).matches() ? compileOrNull(regex) : null;
+    linear = Re2CaseFix.compile(regex);
+    groupCount = linear.groupCount();
+    first = RegexStepParser.parse(regex).orElse(null);
+    openings = first == null ? null : new RegexOpenings(first);
   }
 
-  private static Pattern compileOrNull(String regex) {
-    try {
-      return Pattern.compile(regex);
-    } catch (PatternSyntaxException onlyRe2AcceptsIt) {
-      return null;
-    }
+  private static long stepsFor(String text) {
+    return STEPS_PER_CHARACTER * (text.length() + 1L);
   }
 
   int groupCount() {
-    return linear.groupCount();
+    return groupCount;
   }
 
-  /** Whether it tries the JDK's engine at all. */
+  /** Whether it tries backtracking at all. */
   boolean isPortable() {
-    return backtracking != null;
+    return first != null;
   }
 
   /** Whether some part of the text matches. */
   boolean isFoundIn(String text) {
     try {
-      return backtracking == null ? linear.matcher(text).find() : metered(text).find();
+      return isPortable() ? search(text).find(0) : linear.matcher(text).find();
     } catch (GaveUp e) {
       return linear.matcher(text).find();
     }
@@ -125,19 +94,21 @@ final class BoundedRegex {
 
   /** A group of the first match, or null. */
   String extract(String text, int group) {
-    if (backtracking == null) {
+    if (!isPortable() || group < 0 || group > groupCount) {
       return extractLinearly(text, group);
     }
     try {
-      Matcher matcher = metered(text);
-      return matcher.find() ? matcher.group(group) : null;
+      BacktrackingSearch search = search(text);
+      return search.find(0) && search.start(group) >= 0
+          ? text.substring(search.start(group), search.end(group))
+          : null;
     } catch (GaveUp e) {
       return extractLinearly(text, group);
     }
   }
 
-  private Matcher metered(String text) {
-    return backtracking.matcher(new MeteredText(text, true, 0));
+  private BacktrackingSearch search(String text) {
+    return new BacktrackingSearch(first, openings, groupCount, text, stepsFor(text));
   }
 
   private String extractLinearly(String text, int group) {
@@ -153,8 +124,28 @@ final class BoundedRegex {
    *     only on the text
    */
   String replaceAll(String text, String replacement) {
+    // Only RE2/J can say whether a long text uses up its budget.
+    if (!isPortable() || text.length() > SHORT_TEXT) {
+      return replaceLinearly(text, replacement);
+    }
     try {
-      var matcher = linear.matcher(new MeteredText(text, false, SPARE_STEPS_TO_REPLACE));
+      BacktrackingSearch search = search(text);
+      StringBuilder replaced = new StringBuilder();
+      int copied = 0;
+      for (int from = 0; search.find(from); from = Math.max(copied, search.start(0) + 1)) {
+        replaced.append(text, copied, search.start(0)).append(replacement);
+        copied = search.end(0);
+        TextFunctions.checkGrowth(replaced.length() - copied);
+      }
+      return replaced.append(text, copied, text.length()).toString();
+    } catch (GaveUp e) {
+      return replaceLinearly(text, replacement);
+    }
+  }
+
+  private String replaceLinearly(String text, String replacement) {
+    try {
+      var matcher = linear.matcher(new MeteredText(text));
       StringBuilder replaced = new StringBuilder();
       int copied = 0;
       while (matcher.find()) {

@@ -18,6 +18,7 @@ public final class CastFunctions {
 
   private static final int LONGEST_NUMBER = 100;
   private static final int LONGEST_EXPONENT = "e+999".length();
+  private static final String TO_MILLISECONDS = "uuuu-MM-dd HH:mm:ss.SSS";
 
   private static final Pattern WITH_FRACTION = Pattern.compile("([+-]?+)(\\d*+)\\.\\d*+");
   private static final Pattern DATE =
@@ -92,10 +93,13 @@ public final class CastFunctions {
   /** Takes whatever TO_TIMESTAMP does. */
   @Strict
   public static String timestampText(String text) {
+    if (text.length() == TO_MILLISECONDS.length() && TimeFormat.readUsual(text) != null) {
+      return text;
+    }
     Long epochMs = ScalarFunctionImplementations.parseTime(text);
     return epochMs == null
         ? text
-        : ScalarFunctionImplementations.dateFormat(epochMs, "uuuu-MM-dd HH:mm:ss.SSS");
+        : ScalarFunctionImplementations.dateFormat(epochMs, TO_MILLISECONDS);
   }
 
   /** With every digit of its type after the point, and at least one before. */

@@ -149,12 +149,13 @@ final class FlinkCallRewriter extends RexShuttle {
       return call;
     }
     try {
-      String regex =
-          LikePattern.toRegex(
+      String pattern =
+          LikePattern.withBackslashes(
               RexLiteral.stringValue(operands.get(1)),
-              operands.size() > 2 ? RexLiteral.stringValue(operands.get(2)) : null,
-              ((SqlLikeOperator) call.getOperator()).isCaseSensitive());
-      return text(call, "like", operands.get(0), builder.makeLiteral(regex));
+              operands.size() > 2 ? RexLiteral.stringValue(operands.get(2)) : null);
+      String method =
+          ((SqlLikeOperator) call.getOperator()).isCaseSensitive() ? "like" : "likeInAnyCase";
+      return text(call, method, operands.get(0), builder.makeLiteral(pattern));
     } catch (ExpressionException badEscape) {
       if (rules != JobFileRules.UP_TO_FORMAT_2) {
         throw badEscape;

@@ -3,18 +3,9 @@ package dev.weir.query.expression;
 import dev.weir.core.job.Field;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
-import java.time.temporal.TemporalAccessor;
-import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.calcite.linq4j.function.SemiStrict;
@@ -31,31 +22,17 @@ public final class ScalarFunctionImplementations {
   private static final int DIGITS_BEYOND_A_LONG = 20;
 
   private static final Field TIMES = Field.timestamp("any time");
-  private static final DateTimeFormatter SQL_TIME =
-      new DateTimeFormatterBuilder()
-          .appendPattern("yyyy-M-d[ H:m:s")
-          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
-          .toFormatter(Locale.US)
-          .withZone(ZoneOffset.UTC);
-  private static final List<ChronoField> PARTS_OF_A_TIME =
-      List.of(
-          ChronoField.YEAR,
-          ChronoField.MONTH_OF_YEAR,
-          ChronoField.DAY_OF_MONTH,
-          ChronoField.HOUR_OF_DAY,
-          ChronoField.MINUTE_OF_HOUR,
-          ChronoField.SECOND_OF_MINUTE,
-          ChronoField.NANO_OF_SECOND);
 
   // Patterns and formats are constants of the job, so these cannot grow with the input.
   private static final Map<String, BoundedRegex> PATTERNS = new ConcurrentHashMap<>();
-  private static final Map<String, DateTimeFormatter> FORMATS = new ConcurrentHashMap<>();
+  private static final Map<String, TimeFormat> FORMATS = new ConcurrentHashMap<>();
 
   private ScalarFunctionImplementations() {}
 
   static BoundedRegex pattern(String regex) {
     BoundedRegex known = PATTERNS.get(regex);
-    return known != null ? known : PATTERNS.computeIfAbsent(regex, BoundedRegex::new);
+    // Generated code passes an interned constant, which is then found without comparing its text.
+    return known != null ? known : PATTERNS.computeIfAbsent(regex.intern(), BoundedRegex::new);
   }
 
   /** Whether some part of the text matches. */
@@ -110,13 +87,12 @@ public final class ScalarFunctionImplementations {
   /** A time in UTC, in one of the JDK's formats. */
   @Strict
   public static String dateFormat(long epochMs, String format) {
-    return formatter(format).format(Instant.ofEpochMilli(epochMs).atOffset(ZoneOffset.UTC));
+    return timeFormat(format).spell(epochMs);
   }
 
-  private static DateTimeFormatter formatter(String format) {
-    return FORMATS.computeIfAbsent(
-        format,
-        pattern -> DateTimeFormatter.ofPattern(pattern, Locale.US).withZone(ZoneOffset.UTC));
+  private static TimeFormat timeFormat(String pattern) {
+    TimeFormat known = FORMATS.get(pattern);
+    return known != null ? known : FORMATS.computeIfAbsent(pattern.intern(), TimeFormat::new);
   }
 
   /** Seconds since the epoch, as SQL writes a time. */
@@ -128,7 +104,7 @@ public final class ScalarFunctionImplementations {
   /** A time as SQL writes it, in UTC, or null if the text is none. */
   @SemiStrict
   public static Long parseTime(String text) {
-    return parse(text, SQL_TIME);
+    return TimeFormat.readSqlTime(text);
   }
 
   /**
@@ -137,25 +113,7 @@ public final class ScalarFunctionImplementations {
    */
   @SemiStrict
   public static Long parseTimeAs(String text, String format) {
-    Long epochMs = parse(text, formatter(format));
-    return epochMs != null ? epochMs : parseTime(text);
-  }
-
-  /** What the text does not say is as at the start of 1970. */
-  private static Long parse(String text, DateTimeFormatter format) {
-    try {
-      TemporalAccessor time = format.parse(text);
-      if (time.isSupported(ChronoField.INSTANT_SECONDS)) {
-        return Instant.from(time).toEpochMilli();
-      }
-      LocalDateTime filled = LocalDate.EPOCH.atStartOfDay();
-      for (ChronoField part : PARTS_OF_A_TIME) {
-        filled = time.isSupported(part) ? filled.with(part, time.getLong(part)) : filled;
-      }
-      return filled.toInstant(ZoneOffset.UTC).toEpochMilli();
-    } catch (DateTimeException e) {
-      return null;
-    }
+    return timeFormat(format).read(text);
   }
 
   /** A count of seconds (with 0 digits), milliseconds (3), and so on. Null if it is no SQL time. */

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.calcite.linq4j.function.SemiStrict;
@@ -19,13 +20,18 @@ public final class TextFunctions {
   private static final int SHORT_TEXT = 16;
 
   /** Patterns are constants of the job, so this cannot grow with the input. */
-  private static final Map<String, Pattern> LIKES = new ConcurrentHashMap<>();
+  private static final Map<String, Predicate<String>> LIKES = new ConcurrentHashMap<>();
+
+  private static final Map<String, Predicate<String>> LIKES_IN_ANY_CASE = new ConcurrentHashMap<>();
 
   /**
    * The JDK copies the whole text for each letter that grows when its case changes, as ß and İ do,
    * and reads a whole word for each Σ. So it is given no more than this at a time.
    */
-  private static final int PIECE = 64;
+  private static final int PIECE = 256;
+
+  /** Up to this length the JDK says which Σ ends a word. Its rule differs in rare cases. */
+  private static final int LONGEST_FOR_JDK_SIGMA = 64;
 
   private static final Pattern FINAL_SIGMA = Pattern.compile("(?<=[\\p{L}\\p{M}])Σ(?!\\p{L})");
 
@@ -66,7 +72,7 @@ public final class TextFunctions {
   @Strict
   public static String lower(String text) {
     String withoutSigma =
-        text.length() <= PIECE || text.indexOf('Σ') < 0
+        text.length() <= LONGEST_FOR_JDK_SIGMA || text.indexOf('Σ') < 0
             ? text
             : FINAL_SIGMA.matcher(text).replaceAll("ς").replace('Σ', 'σ');
     return byPieces(withoutSigma, piece -> piece.toLowerCase(Locale.ROOT));
@@ -85,13 +91,22 @@ public final class TextFunctions {
     return changed.toString();
   }
 
-  /** Takes a regular expression from {@link LikePattern}. */
+  /** Takes a pattern from {@link LikePattern#withBackslashes}. */
   @Strict
-  public static boolean like(String text, String regex) {
-    Pattern known = LIKES.get(regex);
-    return (known != null ? known : LIKES.computeIfAbsent(regex, Pattern::compile))
-        .matcher(text)
-        .matches();
+  public static boolean like(String text, String pattern) {
+    Predicate<String> known = LIKES.get(pattern);
+    return (known != null ? known : learn(LIKES, pattern, true)).test(text);
+  }
+
+  @Strict
+  public static boolean likeInAnyCase(String text, String pattern) {
+    Predicate<String> known = LIKES_IN_ANY_CASE.get(pattern);
+    return (known != null ? known : learn(LIKES_IN_ANY_CASE, pattern, false)).test(text);
+  }
+
+  private static Predicate<String> learn(
+      Map<String, Predicate<String>> known, String pattern, boolean caseSensitive) {
+    return known.computeIfAbsent(pattern, like -> LikePattern.compile(like, caseSensitive));
   }
 
   /** Places count from 1, or back from the end if negative, and 0 is the first as well. */
@@ -180,7 +195,9 @@ public final class TextFunctions {
   @Strict
   public static String trim(boolean leading, boolean trailing, String characters, String text) {
     BitSet unwanted = new BitSet();
-    characters.chars().forEach(unwanted::set);
+    for (int i = 0; i < characters.length(); i++) {
+      unwanted.set(characters.charAt(i));
+    }
     int start = 0;
     int end = text.length();
     while (leading && start < end && unwanted.get(text.charAt(start))) {

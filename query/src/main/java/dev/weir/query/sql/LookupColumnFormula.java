@@ -1,6 +1,7 @@
 package dev.weir.query.sql;
 
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.FieldFormula;
@@ -15,7 +16,7 @@ import java.util.Optional;
  * @param values by row
  * @param outer whether events that match no row stay in the query, as in a LEFT JOIN
  */
-record LookupColumnFormula(int rowField, Field column, List<Object> values, boolean outer)
+record LookupColumnFormula(int rowField, Field column, PackedColumn values, boolean outer)
     implements FieldFormula {
 
   /**
@@ -44,12 +45,17 @@ record LookupColumnFormula(int rowField, Field column, List<Object> values, bool
 
   @Override
   public FieldFormula withoutRows() {
-    return new LookupColumnFormula(rowField, column, List.of(), outer);
+    return new LookupColumnFormula(rowField, column, PackedColumn.EMPTY, outer);
   }
 
   @Override
   public Object evaluate(Object[] fields) {
-    return fields[rowField] instanceof Long row ? values.get(row.intValue()) : null;
+    return fields[rowField] instanceof Long row ? values.cells().get(row.intValue()) : null;
+  }
+
+  @Override
+  public boolean evaluateInPlace(Event event, int field) {
+    return event.has(rowField) && values.copyText((int) event.number(rowField), event, field);
   }
 
   /**
@@ -58,7 +64,7 @@ record LookupColumnFormula(int rowField, Field column, List<Object> values, bool
    */
   Field asField() {
     LongSummaryStatistics range =
-        values.stream()
+        values.cells().stream()
             .filter(Long.class::isInstance)
             .mapToLong(Long.class::cast)
             .summaryStatistics();

@@ -213,7 +213,7 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
       return FollowedCellFormula.field(table.followed().get(), rowField, column, outer, joined);
     }
     return new LookupColumnFormula(
-            rowField, table.columns().get(column), table.valuesOf(column), outer)
+            rowField, table.columns().get(column), new PackedColumn(table.valuesOf(column)), outer)
         .asField();
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
 import java.math.BigDecimal;
@@ -16,8 +17,10 @@ import java.util.function.IntFunction;
  * @param name tells it from the probe of another table with the same keys; empty before format 4
  * @param inputs the event's fields that make the key
  * @param rowByKey a key of one field is its value, and a key of several is the list of them
+ * @param soleKey the key's column if it has only one, and else empty
  */
-record LookupJoinProbe(String name, List<Integer> inputs, Map<Object, Long> rowByKey)
+record LookupJoinProbe(
+    String name, List<Integer> inputs, Map<Object, Long> rowByKey, PackedColumn soleKey)
     implements FieldFormula {
 
   /**
@@ -50,7 +53,9 @@ record LookupJoinProbe(String name, List<Integer> inputs, Map<Object, Long> rowB
             "Remove one, or join on more columns.");
       }
     }
-    return new LookupJoinProbe(name, List.copyOf(inputs), rowByKey);
+    PackedColumn soleKey =
+        columns.size() == 1 ? new PackedColumn(table.valuesOf(columns.get(0))) : PackedColumn.EMPTY;
+    return new LookupJoinProbe(name, List.copyOf(inputs), rowByKey, soleKey);
   }
 
   /** A cell as the event's field would hold it, or null if that field can have no such value. */
@@ -77,7 +82,12 @@ record LookupJoinProbe(String name, List<Integer> inputs, Map<Object, Long> rowB
 
   @Override
   public FieldFormula withoutRows() {
-    return new LookupJoinProbe(name, inputs, Map.of());
+    return new LookupJoinProbe(name, inputs, Map.of(), PackedColumn.EMPTY);
+  }
+
+  @Override
+  public boolean evaluateInPlace(Event event, int field) {
+    return soleKey.findRow(inputs.get(0), event, field);
   }
 
   @Override

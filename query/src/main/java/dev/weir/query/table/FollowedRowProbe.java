@@ -52,9 +52,10 @@ public record FollowedRowProbe(
       throw new IllegalArgumentException(
           "it has none, unless a row of topic " + table.topic() + " that cannot be read is its");
     }
-    if (version != TableRows.NONE && rows.isLost(version)) {
+    if ((version != TableRows.NONE && rows.isLost(version))
+        || (mayLackRow && rows.hasLostRowOfUnknownKey(paneMs))) {
       throw new IllegalArgumentException(
-          "its row of that time may have been compacted out of topic " + table.topic());
+          "its row of that time may have been lost from topic " + table.topic());
     }
     return version == TableRows.NONE ? null : (Object) (long) version;
   }

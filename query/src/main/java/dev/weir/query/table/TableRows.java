@@ -72,6 +72,12 @@ public final class TableRows {
     return find(UNKNOWN_KEY, paneMs) != NONE;
   }
 
+  /** Whether the newest such row is a lost one, which may even have replaced an event's row. */
+  boolean hasLostRowOfUnknownKey(long paneMs) {
+    int version = find(UNKNOWN_KEY, paneMs);
+    return version != NONE && isLost(version);
+  }
+
   /** Whether a version stands for records that were removed before they were copied. */
   boolean isLost(int version) {
     return hasHadLostRow && read(() -> RowCells.isLost(cells, starts[version]));

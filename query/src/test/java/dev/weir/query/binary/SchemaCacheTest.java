@@ -37,7 +37,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaCacheTest {
 
@@ -233,7 +232,7 @@ class SchemaCacheTest {
     SchemaCache former = silentWhileDaysPass();
     var copy = new SchemaRegistry.Registered("AVRO", "\"int\"", Map.of());
     former.noteSaved(2, copy);
-    former.giveUpIfSilent();
+    former.setPatience(RegistryPatience.OF_COMMAND);
 
     assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), () -> former.find(1))).isEmpty();
     assertThat(former.whyNone(1)).contains(Decoder.UNREADABLE_SCHEMA, "does not answer");
@@ -241,11 +240,18 @@ class SchemaCacheTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: REGISTRY-1, recounts on nodes wait for a registry that has moved",
-      withExceptions = AssertionError.class)
-  void nobodyWaitsForEverForAFormerRegistry() {
-    assertTimeoutPreemptively(Duration.ofSeconds(1), () -> silentWhileDaysPass().find(1));
+  void aNodeTakesAFormerRegistrysSilenceForADenialUntilItAnswers() {
+    SchemaCache former = silentWhileDaysPass();
+    former.setPatience(RegistryPatience.OF_NODE);
+
+    assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), () -> former.find(1))).isEmpty();
+    assertThat(former.whyNone(1)).isEqualTo(Decoder.NO_SCHEMA + 1);
+
+    answer = EMPTY_RECORD;
+    former.refresh(1);
+    assertThat(former.find(1)).isPresent();
+    former.setPatience(RegistryPatience.ENDLESS);
+    assertThat(former.find(2)).isPresent();
   }
 
   private SchemaCache silentWhileDaysPass() {

@@ -19,12 +19,15 @@ class BoundedRegexTest {
   private static final List<String> PIECES =
       List.of(
           ("a a b A _ 1 - & . / ( ( ) ) (?: (?i) | | ^ $ * + ? ? {2} {0,2} {1,} {,1} { } [ ] [^ [ab]"
-                  + " [^a] [a-z] [^a-z] [A-b] [\\w-] [a&] [^\\d/] \\w \\W \\d \\s \\S \\b \\B \\. \\- \\\\ (a|ab) (b*)")
+                  + " [^a] [a-z] [^a-z] [A-b] [\\w-] [a&] [^\\d/] \\w \\W \\d \\s \\S \\b \\B \\. \\- \\\\ (a|ab) (b*)"
+                  + " k s [k-t] [^k] \\D [\\W1] [^\\S] [a&&b] \\n (?P<name> )? )?? *? +? {0} {7,} ab")
               .split(" ", -1));
   private static final List<String> CHARACTERS =
       List.of("a", "a", "a", "b", "b", "A", "B", "1", "_", " ", "-", "&", ".", "/", "\\", "]", "{");
   private static final List<String> ODD_CHARACTERS =
-      List.of("\n", "\r", "\u000B", "é", "\u0301", "\u212A", "😀", "a", "b", " ");
+      List.of(
+          "\n", "\r", "\u000B", "é", "\u0301", "\u212A", "\u017F", "\u0130", "😀", "\uD83D", "k",
+          "a", "a", "b", "b", " ");
 
   @Test
   void randomPatternsFindWhatRe2Finds() {
@@ -41,16 +44,116 @@ class BoundedRegexTest {
       BoundedRegex bounded = new BoundedRegex(regex);
       portable += bounded.isPortable() ? 1 : 0;
       for (int i = 0; i < 20 && bounded.isPortable(); i++) {
-        String text = any(random, i < 14 ? CHARACTERS : ODD_CHARACTERS, random.nextInt(7));
+        String text = any(random, i < 14 ? CHARACTERS : ODD_CHARACTERS, random.nextInt(12));
         assertSame(bounded, reference, text);
       }
     }
     assertThat(portable).isGreaterThan(5000);
   }
 
+  @Test
+  void nestedAndRepeatedGroupsCaptureWhatRe2Captures() {
+    Random random = new Random(Long.getLong("weir.seed", 1));
+    int portable = 0;
+    for (int round = 0; round < Integer.getInteger("weir.rounds", 5000); round++) {
+      String regex = (round % 5 == 0 ? "(?i)" : "") + nested(random, 2);
+      BoundedRegex bounded = new BoundedRegex(regex);
+      Pattern reference = Pattern.compile(regex);
+      portable += bounded.isPortable() ? 1 : 0;
+      for (int i = 0; i < 10 && bounded.isPortable(); i++) {
+        List<String> signs = i < 8 ? List.of("a", "a", "b", "b", "A", " ") : ODD_CHARACTERS;
+        assertSame(bounded, reference, any(random, signs, random.nextInt(16)));
+      }
+    }
+    assertThat(portable).isGreaterThan(2000);
+  }
+
+  @Test
+  void everyCharacterOfALongLiteralCounts() {
+    String literal = "abcdefghij".repeat(7);
+    BoundedRegex regex = new BoundedRegex(literal);
+
+    assertThat(regex.extract("ab" + literal + "k", 0)).isEqualTo(literal);
+    for (int at = 0; at < literal.length(); at++) {
+      assertThat(regex.isFoundIn(literal.substring(0, at) + "x" + literal.substring(at + 1)))
+          .isFalse();
+    }
+  }
+
+  @Test
+  void aGroupThatRepeatsVeryOftenNeedsNoDeepStack() {
+    assertThat(new BoundedRegex("(/\\w)+$").extract("/a".repeat(100_000) + "/z", 1))
+        .isEqualTo("/z");
+  }
+
+  /** The emoji leaves the text to RE2/J. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"^[A-Z]+ /([a-z]+)", "(?i)bot|crawler", "[?&]id=([^& ]+)", "(www\\.)?\\w+$"})
+      strings = {
+        "A\\d|[Aa]\\w",
+        "A\\d|(?i:a)\\w",
+        "A\\d|(?:A|a)\\w",
+        "A\\d|(?:A|[a])\\w",
+        "A\\d|[aaA]\\w",
+        "A\\d|[A-Aa]\\w",
+        "[]|]|\\||\\Q|\\E|A\\d|[Aa]\\w"
+      })
+  void anAlternativeThatIgnoresCaseIsNotMergedWithOneThatHeedsIt(String regex) {
+    assertThat(new BoundedRegex(regex).extract("(?:) ax", 0)).isEqualTo("ax");
+    assertThat(new BoundedRegex(regex).extract("😀 (?:) ax", 0)).isEqualTo("ax");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[\\x41\\x61]", "[\\101\\141]", "(?:\\x41|a)", "[^\\W\\d_B-Zb-z]"})
+  void bothCasesOfALetterMayBeSpeltInRoundaboutWays(String letter) {
+    assertThat(new BoundedRegex("A\\d|" + letter + "x").isFoundIn("ax")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shop/items|shop/carts",
+        "(Windows|Safari)",
+        "a[.]b|a[sz]|a[]x]|a[^]]|[[:alpha:]]"
+      })
+  void aListOfWordsIsLeftForRe2ToMerge(String regex) {
+    assertThat(Re2CaseFix.compile(regex).pattern()).isEqualTo(regex);
+  }
+
+  @Test
+  void nestedLoopsDoNotMultiplyAPatternsSize() {
+    BoundedRegex regex = new BoundedRegex("(?:a".repeat(40) + ")+".repeat(40));
+
+    assertThat(regex.isPortable()).isTrue();
+    assertThat(regex.extract("b" + "a".repeat(45), 0)).hasSize(45);
+    assertThat(regex.isFoundIn("a".repeat(39))).isFalse();
+  }
+
+  private static String nested(Random random, int depth) {
+    List<String> repeats =
+        List.of("", "", "", "", "*", "+", "?", "+?", "*?", "{2}", "{1,3}?", "{2,}");
+    StringBuilder regex = new StringBuilder();
+    for (int left = random.nextInt(3); left >= 0; left--) {
+      regex.append(
+          depth > 0 && random.nextInt(3) == 0
+              ? any(random, List.of("(", "(?:"), 1) + nested(random, depth - 1) + ")"
+              : any(random, List.of("a", "a", "b", "A", "[Ab]", ".", "\\w", "[^b]"), 1));
+      regex.append(any(random, repeats, 1));
+      regex.append(any(random, List.of("", "", "", "", "", "", "", "|", "|", "\\b", "$", "|^"), 1));
+    }
+    return regex.toString();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "^[A-Z]+ /([a-z]+)",
+        "(?i)bot|crawler",
+        "[?&]id=([^& ]+)",
+        "(www\\.)?\\w+$",
+        "^(\\d{1,3}\\.){3}",
+        "(?:/[^/]+)*"
+      })
   void everydayPatternsTakeTheQuickWay(String regex) {
     assertThat(new BoundedRegex(regex).isPortable()).isTrue();
   }
@@ -72,6 +175,9 @@ class BoundedRegexTest {
           .as("group %d of %s in '%s'", group, reference, text)
           .isEqualTo(found ? expected.group(group) : null);
     }
+    assertThat(bounded.replaceAll(text, "#"))
+        .as("replacing %s in '%s'", reference, text)
+        .isEqualTo(expected.replaceAll("#"));
   }
 
   private static String any(Random random, List<String> parts, int count) {

@@ -79,10 +79,29 @@ class LinearTimeTest {
       String like = any(random, "ab%%_", 5);
       String text = any(random, "aab\n", 7);
 
-      assertThat(TextFunctions.like(text, LikePattern.toRegex(like, null, true)))
+      assertThat(TextFunctions.like(text, LikePattern.withBackslashes(like, null)))
           .as("'%s' LIKE '%s'", text, like)
           .isEqualTo(text.matches("(?s)" + like.replace("_", ".").replace("%", ".*")));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          "long" LIKE 'a\\%'               ; a\\b  ; 1
+          "long" LIKE 'a\\%'               ; a%   ; 0
+          "long" LIKE '%!%!_!!' ESCAPE '!' ; 5%_! ; 1
+          "long" LIKE '%!%!_!!' ESCAPE '!' ; 5%x! ; 0
+          "long" LIKE 'ab%ba'              ; aba  ; 0
+          "long" LIKE '%B%'                ; abc  ; 0
+          "long" ILIKE '%B%'               ; abc  ; 1
+          "long" LIKE '%😀_'               ; a😀😀 ; 1
+          """)
+  void likeHeedsItsEscapeAndCase(String sql, String text, long expected) {
+    assertThat(evaluate(sql, text)).isEqualTo(expected);
   }
 
   @Test

@@ -62,8 +62,8 @@ class FollowedTableTest {
     put("7", "{'owner':'ann'}", 0);
     rows.apply(
         List.of(
-            parser.lost(bytes("7"), rows.rowOf(bytes("7")), 10),
-            parser.lost(bytes("8"), null, 10)));
+            new RowChange(bytes("7"), parser.lost(bytes("7"), rows.rowOf(bytes("7"))), 10),
+            new RowChange(bytes("8"), parser.lost(bytes("8"), null), 10)));
     put("7", "{'owner':'ann'}", 20);
 
     assertThat(List.of(0, 10, 20))

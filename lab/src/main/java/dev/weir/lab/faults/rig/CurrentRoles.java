@@ -5,7 +5,7 @@ import static java.util.Collections.disjoint;
 
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.NodeStatus;
+import dev.weir.engine.status.NodeStatus;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -22,7 +22,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir faults backlog}. See docs/slowness.md. */
+/** {@code weir faults backlog}. See docs/internals/testing.md. */
 @Command(
     name = "backlog",
     description = {

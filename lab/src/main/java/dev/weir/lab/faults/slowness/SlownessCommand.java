@@ -19,7 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir faults slowness}. See docs/slowness.md. */
+/** {@code weir faults slowness}. See docs/internals/testing.md. */
 @Command(
     name = "slowness",
     description = {

@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Holds some runs to the targets in docs/slowness.md. Each kind of keys is judged by itself. */
+/**
+ * Holds some runs to the targets in journal/disturbances.md. Each kind of keys is judged by itself.
+ */
 final class SlownessVerdict {
 
   private static final int FEWEST_READERS = 4;

@@ -6,11 +6,11 @@ import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.log.ShardResultParser;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.store.CoverageAudit;
-import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -102,12 +102,12 @@ final class GatewayTotalsTrial {
     return byGroup.computeIfAbsent(row.group(), group -> new Spend());
   }
 
-  private dev.weir.gateway.store.ShardResult published(Result result, boolean recount) {
+  private dev.weir.gateway.row.ShardResult published(Result result, boolean recount) {
     return published(JOB, result, recount, windows);
   }
 
   /** The first query's answer in the nth result of a topic, as a gateway reads it. */
-  static dev.weir.gateway.store.ShardResult published(
+  static dev.weir.gateway.row.ShardResult published(
       Job job, Result result, boolean recount, int nth) {
     ShardResultParser parser = new ShardResultParser(job, recount, 0);
     List<Boolean> late = Collections.nCopies(job.queries().size(), false);

@@ -2,12 +2,12 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupKeyValues;
-import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ServedBound;
-import dev.weir.gateway.store.TotalsAccumulator;
+import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.gateway.totals.TotalsAccumulator;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.lab.sim.study.SkewedTraffic.Kind;
 import dev.weir.lab.sim.study.SkewedTraffic.Mix;
@@ -225,7 +225,8 @@ public final class SparseTotalsStudy extends Study {
                 "%s held of %s%s".formatted(held, slice, where)));
     double width = BoundExcessWidth.quantile(cell.widths.overNeed().toArray(), 50);
     row.add("%.1f".formatted(width));
-    // Elsewhere the target is missed, as docs/bounds.md says. Those widths are only printed.
+    // Elsewhere the target is missed, as journal/gateway-totals.md says. Those widths are only
+    // printed.
     boolean isPromised = kind.mix() != Mix.UNLIKE && (kind.spread() || percentRead >= 10);
     demand(
         !isPromised || !(width > MOST_WIDTH),

@@ -69,8 +69,27 @@ class SharedBacklogTest {
   @ExpectedToFail(
       value = "Known issue: LENDING-1, a crowded reader's death can cause skipping",
       withExceptions = AssertionError.class)
-  void aLenderThatDiesFourSecondsBeforeACloseCausesNoSkipping() {
-    assertLendersDeathLosesNothing(cluster(12, 5, 0.25), 4000);
+  void aLenderThatDiesThreeOrFourSecondsBeforeACloseCausesNoSkipping() {
+    for (long beforeCloseMs : new long[] {3000, 4000, 3250, 4250}) {
+      assertLendersDeathLosesNothing(cluster(12, 5, 0.25), beforeCloseMs);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: LENDING-2, helpers that slow down at a close leave ranges unread",
+      withExceptions = AssertionError.class)
+  void helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread() {
+    SimulatedCluster cluster =
+        cluster(8000, new CpuCosts(1400, 8000, 16_000, 400, 4, 10_000), 6, 3, 0.35);
+    cluster.runUntil(CLOSE_MS - 6000);
+    cluster.nodes().get(0).cpuShare = 0.2;
+    cluster.runUntil(CLOSE_MS - 500);
+    cluster.nodes().subList(1, 4).forEach(helper -> helper.cpuShare = 0.1);
+    cluster.runUntil(CLOSE_MS + 3000);
+
+    assertThat(cluster.witness().report(WINDOWS).windows().get(WINDOWS - 1).reasons())
+        .doesNotContain("missing_input");
   }
 
   private static void assertLendersDeathLosesNothing(SimulatedCluster cluster, long beforeCloseMs) {
@@ -127,20 +146,20 @@ class SharedBacklogTest {
 
   /** Each reader has a share of the CPU that exact answers need. Scanning alone needs 0.37. */
   private static SimulatedCluster cluster(int partitions, int readers, double share) {
-    BaseLoad load = BaseLoad.reference(0.005).withRate(200_000).withPartitions(partitions);
-    double cores = share * load.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9;
+    return cluster(200_000, CpuCosts.MEASURED, partitions, readers, share);
+  }
+
+  private static SimulatedCluster cluster(
+      int rate, CpuCosts costs, int partitions, int readers, double share) {
+    BaseLoad load = BaseLoad.reference(0.005).withRate(rate).withPartitions(partitions);
+    double cores = share * load.eventsPerSecond() * costs.exactNs() / 1e9;
     List<SimulatedNodeSpec> machines =
         new ArrayList<>(Collections.nCopies(readers, SimulatedNodeSpec.reader(cores)));
     machines.addAll(Collections.nCopies(2, SimulatedNodeSpec.merger(1)));
     var traffic = new Traffic(load, BurstSchedule.NONE, Set.of(Scenario.SPREAD_KEYS), 1);
     return new SimulatedCluster(
         SimulationConfig.of(
-                SimulatedJobs.pacing(95),
-                new PackedBatchGenerator(traffic),
-                machines,
-                1,
-                CpuCosts.MEASURED,
-                1)
+                SimulatedJobs.pacing(95), new PackedBatchGenerator(traffic), machines, 1, costs, 1)
             .keepingLog());
   }
 }

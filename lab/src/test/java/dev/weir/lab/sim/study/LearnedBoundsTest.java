@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -13,6 +14,7 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.PackedBatch;
@@ -22,6 +24,7 @@ import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -46,6 +49,7 @@ class LearnedBoundsTest {
   }
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Long, Partial> received = new HashMap<>();
   private CompiledJob compiled = new CompiledJob(SimulatedJobs.pacing(95));
   private Merger merger = merger(PublicationLedger.startingAt(SimulatedJobs.START_MS));
   private long windowMs = SimulatedJobs.START_MS;
@@ -96,6 +100,41 @@ class LearnedBoundsTest {
     assertReplays(hidden);
   }
 
+  @Test
+  void aWindowOfTheMethodBeforeIsReplayedWithTheReplicatesThatItHad() {
+    readCalmWindows(ofCampaigns(4, 4));
+    Merger.Draft draft = skipInPartitionOne();
+    Bound latest = spend(draft.result(), 4);
+    Bound older = spend(replayed(draft, MergeDecision.METHOD_WITH_STRAYS), 4);
+
+    assertThat(replayed(draft, MergeDecision.METHOD)).isEqualTo(draft.result());
+    assertThat(older).usingRecursiveComparison().ignoringFields("replicates").isEqualTo(latest);
+    assertThat(List.of(older.replicates(), latest.replicates()))
+        .as("If these digits move, raise MergeDecision.METHOD")
+        .containsExactly(2444345824153345d, 2542444755687474d);
+  }
+
+  private Result replayed(Merger.Draft draft, int method) {
+    MergeDecision made = merger.decide(draft, 0);
+    var stored =
+        new MergeDecision(
+            made.windowMs(),
+            0,
+            method,
+            "",
+            made.used(),
+            made.partials(),
+            made.room(),
+            made.priorEvidence(),
+            made.past(),
+            made.late());
+    MergeDecision read = MergeDecision.parse(stored.toBytes()).orElseThrow();
+    assertThat(read.canBeReplayed()).isTrue();
+    WindowSums sums =
+        WindowSums.of(compiled, read.partials().stream().map(received::get).toList(), read);
+    return ResultBuilder.result(compiled, read.windowMs(), 0, sums, read.priorEvidence());
+  }
+
   private Merger.Draft readWithARunOf(int blocks, double keep) {
     read(0, ofCampaigns(0, 4), block -> 1);
     read(1, block -> event(block < blocks ? 0 : 4 + random.nextInt(4), PRICE), block -> keep);
@@ -112,6 +151,31 @@ class LearnedBoundsTest {
     assertThat(spend(result, 0).isExact()).isFalse();
     assertThat(spend(result, 4).isWithin(0.02)).isFalse();
     assertThat(spend(result, 4).isWithin(0.3)).isTrue();
+  }
+
+  @Test
+  void groupsThatPulseTogetherErrTogetherOnlyIfTheyShareAPartition() {
+    var oneReader = new SamplingPipeline.Shape(1, ROUNDS, PARTIALS);
+    var log = List.of(batchesOf(pulsing(0)), batchesOf(pulsing(4)));
+    var aFifth = new ReadBudget(0.2, Double.POSITIVE_INFINITY);
+    Result result =
+        new SamplingPipeline(compiled.job(), log.size(), oneReader, 1)
+            .run(new WindowPopulation(windowMs, log, null), (p, ms) -> aFifth)
+            .result();
+
+    assertThat(correlation(spend(result, 0), spend(result, 1))).isGreaterThan(0.7);
+    assertThat(correlation(spend(result, 0), spend(result, 4))).isLessThan(0.6);
+  }
+
+  private Events pulsing(int first) {
+    return block -> event(first + block / 4 % 2 * 2 + random.nextInt(2), PRICE);
+  }
+
+  private static double correlation(Bound one, Bound other) {
+    double[] sums = Replicates.zero(1);
+    Replicates.add(sums, 0, one.replicates(), 1);
+    Replicates.add(sums, 0, other.replicates(), 1);
+    return Arrays.stream(sums, 0, Replicates.COUNT).map(each -> each * each).sum() / 2 - 1;
   }
 
   @Test
@@ -302,8 +366,7 @@ class LearnedBoundsTest {
     read(partition, events, keep, new SamplingPipeline.Shape(2, ROUNDS, PARTIALS));
   }
 
-  private void read(
-      int partition, Events events, IntToDoubleFunction keep, SamplingPipeline.Shape shape) {
+  private List<PackedBatch> batchesOf(Events events) {
     List<PackedBatch> batches = new ArrayList<>();
     for (int block = 0; block < BLOCKS; block++) {
       int number = block;
@@ -313,6 +376,12 @@ class LearnedBoundsTest {
           new PackedBatch(
               firstOffset + (long) block * BLOCK_EVENTS, windowMs + block, packed, false));
     }
+    return batches;
+  }
+
+  private void read(
+      int partition, Events events, IntToDoubleFunction keep, SamplingPipeline.Shape shape) {
+    List<PackedBatch> batches = batchesOf(events);
     var setup =
         new BatchScanner.Setup(
             compiled, new PackedDecoder(compiled.job()), windowMs, 1, (p, o, why) -> {});
@@ -322,11 +391,16 @@ class LearnedBoundsTest {
             new ReadBudget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
     new ScriptedReader(setup, shape, partition, 1000)
         .read(window, budgets, new LatestSamplePlans(compiled, 1))
-        .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
+        .forEach(each -> receive(Partial.parse(each.toBytes()).orElseThrow()));
     merger.inputHas(partition + 1);
     merger.hear(
         windowMs,
         Map.of(partition, new LeaderWindowOffsets(firstOffset, firstOffset + EVENTS, 0, true)));
+  }
+
+  private void receive(Partial partial) {
+    received.put(partial.header().id(), partial);
+    merger.accept(partial, sent++, 0);
   }
 
   private Merger.Draft publish() {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Merger;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.store.DaySumsSnapshot;
-import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardQuarterHourSums;
 import dev.weir.gateway.table.PageSpace;
 import dev.weir.lab.sim.model.PackedBatch;
@@ -51,7 +51,8 @@ class PacedCampaignTotalTest {
         saved.sums().stream()
             .map(
                 sums ->
-                    ShardQuarterHourSums.parse(sums.toBytes(), second::rulesOfSaved, PageSpace.HEAP)
+                    ShardQuarterHourSums.parse(
+                            sums.toBytes(), second.versions()::rulesOfSaved, PageSpace.HEAP)
                         .orElseThrow())
             .toList();
     second.restore(new DaySumsSnapshot(saved.results(), saved.recounts(), read));

@@ -82,6 +82,10 @@ final class TotalsAudit {
     Query stated = query.stated();
     var groups = new QueryTruth(job, query, census).total(span);
     List<ResultColumn> columns = query.columns();
+    int[] indexes =
+        columns.stream()
+            .mapToInt(column -> column.measure().map(its -> indexOf(its, stated)).orElse(-1))
+            .toArray();
     for (List<Integer> by : subsets(stated)) {
       TotalsSource.Served served = totals.apply(by);
       Map<List<String>, ExactGroupTotals> truths = truths(stated, groups, by);
@@ -94,14 +98,12 @@ final class TotalsAudit {
           (key, truth) -> {
             Map<String, PublishedBound> bounds =
                 served.listed().getOrDefault(key, served.withoutRows());
-            for (ResultColumn column : columns) {
+            for (int at = 0; at < indexes.length; at++) {
+              ResultColumn column = columns.get(at);
               if (bounds.containsKey(column.name())) {
                 Measure measure = column.measure().orElseThrow();
                 var total = new Total(stated, measure, kind, span, key);
-                judge(
-                    total,
-                    bounds.get(column.name()),
-                    truth.value(stated, indexOf(measure, stated)));
+                judge(total, bounds.get(column.name()), truth.value(stated, indexes[at]));
               }
             }
           });

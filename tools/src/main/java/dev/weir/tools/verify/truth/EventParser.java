@@ -55,6 +55,7 @@ public final class EventParser {
 
   private final Job job;
   private final int members;
+  private final List<Integer> keyFields;
   private final FieldFormula[] formulas;
   private long paneMs = Long.MIN_VALUE;
 
@@ -92,6 +93,7 @@ public final class EventParser {
     ofSource = source == null ? null : new EventParser(SourceJobs.of(job, number));
     this.job = job;
     members = job.members().size();
+    keyFields = job.keyFields();
     formulas = new FieldFormula[job.fields().size()];
     for (int field = members; field < formulas.length; field++) {
       formulas[field] = job.fields().get(field).computation().orElseThrow().formula();
@@ -166,7 +168,12 @@ public final class EventParser {
     if (fields == null) {
       return byQuery(query -> invalid(query, fromKey));
     }
-    SqlEvaluator.compute(job, members, formulas, fields, fromKey, bad);
+    SqlEvaluator.compute(job, members, formulas, fields, bad);
+    if (fromKey != null) {
+      for (int field : keyFields) {
+        fields[field] = fromKey[field];
+      }
+    }
     setSlots.accept(fields);
     ParsedEvent whole = new ParsedEvent(Arrays.asList(fields), true);
     return bad.isEmpty()
@@ -194,7 +201,7 @@ public final class EventParser {
     if (own == null) {
       return null;
     }
-    Object[] ownKey = source.keyGivesAll(job.keyFields()) ? null : ofSource.readKey(key);
+    Object[] ownKey = source.keyGivesAll(keyFields) ? null : ofSource.readKey(key);
     if (ownKey != null) {
       source.key().forEach(field -> own[field] = ownKey[field]);
     }
@@ -206,8 +213,8 @@ public final class EventParser {
   }
 
   private Object[] stratumOfKey(byte[] key) {
-    Object[] own = source.keyGivesAll(job.keyFields()) ? ofSource.readKey(key) : null;
-    return own == null ? null : columns(job.keyFields(), own);
+    Object[] own = source.keyGivesAll(keyFields) ? ofSource.readKey(key) : null;
+    return own == null ? null : columns(keyFields, own);
   }
 
   /** Some of the job's members, given a source's own fields. */
@@ -267,7 +274,7 @@ public final class EventParser {
     String separator = job.keySeparator().get().toString();
     Object[] fields = new Object[job.fields().size()];
     int start = 0;
-    for (int index : job.keyFields()) {
+    for (int index : keyFields) {
       if (start > text.length()) {
         return null;
       }

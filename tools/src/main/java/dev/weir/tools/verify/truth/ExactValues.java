@@ -8,11 +8,13 @@ import java.util.stream.IntStream;
 
 /**
  * Every value that came, which gives a percentile or a distinct count with no sketch. A text is
- * known by 64 bits of another hash than the engine's.
+ * known by 64 bits of another hash than the engine's. Reading sorts them in place, so it is for one
+ * thread at a time.
  */
 final class ExactValues {
   private long[] values;
   private int size;
+  private boolean isSorted;
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   ExactValues(long[] values) {
@@ -26,9 +28,15 @@ final class ExactValues {
 
   @JsonValue
   long[] sorted() {
-    long[] sorted = Arrays.copyOf(values, size);
-    Arrays.sort(sorted);
-    return sorted;
+    sort();
+    return Arrays.copyOf(values, size);
+  }
+
+  private void sort() {
+    if (!isSorted) {
+      Arrays.sort(values, 0, size);
+      isSorted = true;
+    }
   }
 
   void add(Object value, long times) {
@@ -44,6 +52,7 @@ final class ExactValues {
 
   /** Gives the place of the first new value. */
   private int extend(int more) {
+    isSorted = false;
     size = Math.addExact(size, more);
     if (size > values.length) {
       values = Arrays.copyOf(values, Math.max(size, values.length + values.length / 2));
@@ -52,15 +61,15 @@ final class ExactValues {
   }
 
   long distinct() {
-    long[] sorted = sorted();
-    return IntStream.range(0, size).filter(i -> i == 0 || sorted[i] != sorted[i - 1]).count();
+    sort();
+    return IntStream.range(0, size).filter(i -> i == 0 || values[i] != values[i - 1]).count();
   }
 
   /** As Flink's PERCENTILE. There must be a value. */
   double percentile(double fraction) {
-    long[] sorted = sorted();
+    sort();
     double position = fraction * (size - 1);
-    double before = (double) sorted[(int) position];
-    return before + position % 1 * ((double) sorted[(int) Math.ceil(position)] - before);
+    double before = (double) values[(int) position];
+    return before + position % 1 * ((double) values[(int) Math.ceil(position)] - before);
   }
 }

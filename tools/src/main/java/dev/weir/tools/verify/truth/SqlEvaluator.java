@@ -17,12 +17,10 @@ final class SqlEvaluator {
   private SqlEvaluator() {}
 
   /**
-   * Fills in an event's computed fields, and then those of its key if that is not null. Those that
-   * fail are added to {@code bad}. The formulas are the engine's own, so it is the comparison with
-   * DuckDB that checks those.
+   * Fills in an event's computed fields. Those that fail are added to {@code bad}. The formulas are
+   * the engine's own, so it is the comparison with DuckDB that checks those.
    */
-  static void compute(
-      Job job, int first, FieldFormula[] formulas, Object[] fields, Object[] fromKey, BitSet bad) {
+  static void compute(Job job, int first, FieldFormula[] formulas, Object[] fields, BitSet bad) {
     for (int index = first; index < fields.length; index++) {
       Field field = job.fields().get(index);
       boolean legal;
@@ -36,9 +34,6 @@ final class SqlEvaluator {
         bad.set(index);
         fields[index] = field.standIn();
       }
-    }
-    if (fromKey != null) {
-      job.keyFields().forEach(field -> fields[field] = fromKey[field]);
     }
   }
 

@@ -1,0 +1,131 @@
+package dev.weir.core.failover;
+
+import static dev.weir.core.failover.ReplicaState.COMMITTING;
+
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
+import java.util.Optional;
+
+/**
+ * Takes each result of a {@link MergerReplica} from its draft to its commit. For that one's thread.
+ */
+final class ResultPublisher {
+
+  /**
+   * If writing a result takes this long, Kafka probably delayed the readers too, so their missing
+   * partials may still arrive.
+   */
+  private static final long HELD_UP_MS = 1500;
+
+  /** A transaction that fails after this long may have been too large for the link or the quota. */
+  private static final long SLOW_FAILURE_MS = 2500;
+
+  private record Transaction(
+      Merger.Draft draft, MergeDecision decision, PublicationLedger ledger) {}
+
+  private final Merger merger;
+  private final Leadership leadership;
+  private final ShardLog log;
+  private final MergerReplica.Observer observer;
+  private Transaction transaction;
+
+  /** One whose commit failed, until the next claim in the ledger has settled its outcome. */
+  private Transaction unconfirmed;
+
+  private long abortedWindowMs;
+  private Optional<Long> rewrite = Optional.empty();
+
+  ResultPublisher(
+      Merger merger, Leadership leadership, ShardLog log, MergerReplica.Observer observer) {
+    this.merger = merger;
+    this.leadership = leadership;
+    this.log = log;
+    this.observer = observer;
+  }
+
+  void publish(long windowMs) {
+    Merger.Draft draft = merger.draft(windowMs);
+    render(draft);
+    write(draft);
+  }
+
+  void render(Merger.Draft draft) {
+    log.render(draft.result(), decide(draft));
+  }
+
+  MergeDecision decide(Merger.Draft draft) {
+    return merger.decide(draft, leadership.expectedCommitMs());
+  }
+
+  private void write(Merger.Draft draft) {
+    MergeDecision decision = decide(draft);
+    log.render(draft.result(), decision);
+    PublicationLedger ledger = merger.ledgerWith(draft.result().windowMs());
+    transaction = new Transaction(draft, decision, ledger);
+    leadership.write(() -> log.write(draft.result(), decision, ledger));
+  }
+
+  /** News that could only narrow a long result is not worth adding all of its partials again. */
+  boolean keepsDraft() {
+    return rewrite.isPresent() && merger.hasLongWindows();
+  }
+
+  /** Whether the last result was aborted only because its late marks have changed. */
+  boolean hasRewrite() {
+    return rewrite.isPresent();
+  }
+
+  /** That result's window, once, unless it has been published since. */
+  Optional<Long> takeRewrite() {
+    Optional<Long> windowMs = rewrite.filter(w -> !merger.ledger().has(w));
+    rewrite = Optional.empty();
+    return windowMs;
+  }
+
+  boolean mayCommit(long writingMs) {
+    Merger.Draft draft = transaction.draft();
+    long windowMs = draft.result().windowMs();
+    // It aborts to wait for missing input only once for each window, since writing may always be
+    // this slow.
+    boolean awaitsInput = !draft.isWhole() && writingMs > HELD_UP_MS && windowMs != abortedWindowMs;
+    if (!awaitsInput
+        && merger.decide(draft, leadership.commitMs()).equals(transaction.decision())) {
+      return true;
+    }
+    abortedWindowMs = windowMs;
+    // Otherwise only a late mark has changed, which is no reason to start waiting for input.
+    rewrite = Optional.of(windowMs).filter(w -> !awaitsInput);
+    return false;
+  }
+
+  /** Reports the result, and gives the ledger that was committed with it. */
+  PublicationLedger committed() {
+    observer.published(transaction.draft().result(), transaction.decision());
+    return transaction.ledger();
+  }
+
+  void resigns(ReplicaState from) {
+    if (transaction != null && leadership.writingMs() > SLOW_FAILURE_MS) {
+      merger.couldNotWrite(transaction.draft());
+    }
+    unconfirmed = from == COMMITTING ? transaction : unconfirmed;
+    rewrite = Optional.empty();
+  }
+
+  void forgetTransaction() {
+    transaction = null;
+  }
+
+  void sawClaim() {
+    unconfirmed = null;
+  }
+
+  /** Takes a ledger that has more windows than its merger knows of. */
+  void sawLedger(PublicationLedger ledger) {
+    if (unconfirmed != null && ledger.has(unconfirmed.decision().windowMs())) {
+      observer.publishedAfterAll(unconfirmed.draft().result(), unconfirmed.decision());
+      unconfirmed = null;
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.weir.core.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class RereadTimerTest {
+  private final RereadTimer timer = new RereadTimer();
+  private long nowMs = 1;
+
+  @Test
+  void aWindowThatStaysStuckIsReadAgainEverMoreSeldom() {
+    long firstMs = waitMs();
+
+    assertThat(waitMs()).isEqualTo(2 * firstMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: EXACT-1, gaps in a run of short windows are mended too slowly",
+      withExceptions = AssertionError.class)
+  void gapsInTwentyWindowsInARowAreMendedWithinAMinute() {
+    long totalMs = 0;
+    for (int window = 0; window < 20; window++) {
+      totalMs += waitMs();
+      timer.reset();
+    }
+
+    assertThat(totalMs).isLessThan(60_000);
+  }
+
+  private long waitMs() {
+    long beganMs = nowMs;
+    while (!timer.isDue(true, 0, nowMs)) {
+      nowMs += 100;
+    }
+    return nowMs - beganMs;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.weir.engine.bill;
+
+import static java.util.stream.Collectors.toMap;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+
+import dev.weir.core.recount.EventTiming;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.Shortfall;
+import dev.weir.core.recount.ShortfallCause;
+import dev.weir.engine.CurrentLogEnds;
+import dev.weir.engine.scan.RangeQueue;
+import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.batch.FetchedBatch;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Reads the input from where a bill's last window closed to the log's end, and counts the events
+ * whose own time is in the bill. All of those are late, wherever they lie, so it needs no cuts and
+ * no node. Behind an open transaction it counts every event, since any may yet be committed.
+ *
+ * @param closedMs when the bill's last window had closed
+ * @param newTotals gives empty totals with the bill's classifier
+ */
+record LateEventSearch(
+    KafkaSettings kafka,
+    Admin admin,
+    InputPartitions input,
+    long closedMs,
+    Supplier<ExactTotals> newTotals) {
+
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** One partition's offsets, of which those from {@code stable} on may not be committed. */
+  private record Tail(int partition, long from, long stable, long to) {}
+
+  /** Adds what it finds after each partition's offset to a bill's totals. */
+  void addTo(ExactTotals bill, Map<Integer, Long> readTo, int threads) {
+    try {
+      RangeQueue<Tail> tails = RangeQueue.of(tails(readTo));
+      tails.run(threads, () -> count(tails)).forEach(late -> late.forEach(bill::countLate));
+    } catch (KafkaException e) {
+      bill.note(
+          new Shortfall(
+              ShortfallCause.LATE_INPUT,
+              Shortfall.UNKNOWN,
+              "The rest of the log could not be searched for late events: "
+                  + e.getMessage()
+                  + "."));
+    }
+  }
+
+  private List<Tail> tails(Map<Integer, Long> readTo) {
+    Map<Integer, Long> starts = offsets(readTo.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED);
+    Map<Integer, Long> stable = offsets(readTo.keySet(), OffsetSpec.latest(), READ_COMMITTED);
+    var ends =
+        new CurrentLogEnds(kafka, admin).of(readTo.keySet().stream().map(input::at).toList());
+    List<Tail> tails = new ArrayList<>();
+    readTo.forEach(
+        (partition, offset) -> {
+          long from = Math.max(offset, starts.get(partition));
+          long end = ends.get(input.at(partition));
+          if (from < end) {
+            tails.add(new Tail(partition, from, Math.max(from, stable.get(partition)), end));
+          }
+        });
+    return tails;
+  }
+
+  private Map<Integer, Long> offsets(
+      Set<Integer> partitions, OffsetSpec which, IsolationLevel level) {
+    Map<TopicPartition, OffsetSpec> asked =
+        partitions.stream().collect(toMap(input::at, p -> which));
+    return KafkaFutures.await(admin.listOffsets(asked, new ListOffsetsOptions(level)).all())
+        .entrySet()
+        .stream()
+        .collect(toMap(each -> input.numberOf(each.getKey()), each -> each.getValue().offset()));
+  }
+
+  /** Reads tails until none is left, and gives the late events by partition. */
+  private Map<Integer, Long> count(RangeQueue<Tail> tails) {
+    Map<Integer, Long> late = new HashMap<>();
+    ExactTotals found = newTotals.get();
+    Consumer<FetchedBatch> add = batch -> found.add(closedMs, batch);
+    try (var committed = new BlockingBatchFetcher(kafka, input);
+        var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, input)) {
+      for (var next = tails.take(); next.isPresent(); next = tails.take()) {
+        Tail tail = next.get();
+        long before = found.events(EventTiming.LATE);
+        found.beginPartition(tail.partition);
+        committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
+        uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);
+        late.put(tail.partition, found.events(EventTiming.LATE) - before);
+      }
+    }
+    return late;
+  }
+}

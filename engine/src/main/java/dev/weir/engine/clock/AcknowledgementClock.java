@@ -1,0 +1,132 @@
+package dev.weir.engine.clock;
+
+import static dev.weir.engine.clock.ClockOffsetEstimator.monotonicMs;
+
+import dev.weir.engine.BrokerStalls;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log's clock for windows by arrival, which need nodes to agree on the time but need no proof
+ * about any one broker. An ordinary producer writes an empty record to one of the job's topics
+ * every few seconds, and the acknowledgement has the broker's stamp.
+ */
+public final class AcknowledgementClock implements LogClock {
+  private static final Logger LOG = LoggerFactory.getLogger(AcknowledgementClock.class);
+
+  private static final long EVERY_MS = 2000;
+  private static final long RETRY_MS = 50;
+  private static final long SILENCE_MS = 2000;
+  private static final long FIRST_READING_PATIENCE_MS = 3000;
+
+  /** The first round trip is slow, since it connects, and so says little. */
+  private static final int QUICK_READINGS = 3;
+
+  private final Producer<byte[], byte[]> producer;
+  private final String topic;
+  private final ClockOffsetEstimator offsetEstimator =
+      new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
+  private final ClockJumpFilter jumps = new ClockJumpFilter();
+  private final SuspensionDetector suspension =
+      new SuspensionDetector(System::currentTimeMillis, ClockOffsetEstimator::monotonicMs);
+  private volatile int readingCount;
+  private final BrokerStalls stalls = new BrokerStalls();
+  private volatile long recoveredMs;
+  private boolean failing;
+  private long dueAtMs = Long.MIN_VALUE;
+
+  /** Brokers must stamp the topic, and its readers must pass over records without a value. */
+  public AcknowledgementClock(KafkaSettings kafka, String topic) {
+    this.topic = topic;
+    producer =
+        kafka.producer(
+            Map.of(
+                "acks", "1",
+                "enable.idempotence", false,
+                "linger.ms", 0,
+                "max.block.ms", 2000,
+                "request.timeout.ms", 1500,
+                "delivery.timeout.ms", 2000));
+  }
+
+  @Override
+  public long nowMs() {
+    suspension.await(() -> {});
+    return offsetEstimator.nowMs();
+  }
+
+  @Override
+  public BrokerStalls stalls() {
+    return stalls;
+  }
+
+  @Override
+  public long passedMs(int broker) {
+    return 0;
+  }
+
+  @Override
+  public long recoveredMs() {
+    return recoveredMs;
+  }
+
+  @Override
+  public void awaitFirstReading() {
+    long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
+    while (readingCount < QUICK_READINGS && monotonicMs() < giveUpMs) {
+      WorkerThread.rest(10);
+    }
+  }
+
+  @Override
+  public void step() {
+    if (monotonicMs() < dueAtMs && !suspension.isInDoubt()) {
+      WorkerThread.rest(RETRY_MS);
+      return;
+    }
+    long suspectedAtMs = suspension.suspectedAtMs();
+    long sentAtMs = monotonicMs();
+    stalls.asked(0, offsetEstimator.nowMs());
+    try {
+      long stampMs =
+          KafkaFutures.await(producer.send(new ProducerRecord<>(topic, 0, null, null))).timestamp();
+      if (jumps.believes(stampMs, monotonicMs(), System.currentTimeMillis())) {
+        offsetEstimator.heard(0, stampMs, sentAtMs, monotonicMs());
+      } else {
+        LOG.warn(
+            "The clock of the broker that leads {} has jumped {} s ahead, and is ignored for now",
+            topic,
+            (stampMs - offsetEstimator.nowMs()) / 1000);
+      }
+      suspension.settle(suspectedAtMs);
+      stalls.answered(0, Math.min(stampMs, offsetEstimator.nowMs()));
+      if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
+        recoveredMs = offsetEstimator.nowMs();
+      }
+      failing = false;
+      int count = Math.min(QUICK_READINGS, readingCount + 1);
+      readingCount = count;
+      dueAtMs = monotonicMs() + (count < QUICK_READINGS ? 0 : EVERY_MS);
+    } catch (InterruptException stopped) {
+      throw stopped;
+    } catch (KafkaException unanswered) {
+      failing = true;
+      WorkerThread.rest(RETRY_MS);
+    }
+  }
+
+  @Override
+  public void finish() {
+    producer.close(Duration.ZERO);
+  }
+}

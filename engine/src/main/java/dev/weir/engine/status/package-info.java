@@ -1,0 +1,2 @@
+/** What nodes say about themselves on the status topic. */
+package dev.weir.engine.status;

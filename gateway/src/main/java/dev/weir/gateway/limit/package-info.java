@@ -1,0 +1,2 @@
+/** Keeps any one caller to a fair share of a gateway's connections, threads and memory. */
+package dev.weir.gateway.limit;

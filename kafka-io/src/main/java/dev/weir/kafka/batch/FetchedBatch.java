@@ -1,0 +1,253 @@
+package dev.weir.kafka.batch;
+
+import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.BlockHeader;
+import dev.weir.kafka.JobVersionHeader;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/** A Kafka record batch as it came off the wire, still compressed. */
+public final class FetchedBatch implements EventBatch {
+
+  private static final TopicPartition NOWHERE = new TopicPartition("", 0);
+
+  private final DefaultRecordBatch header;
+  private final ByteBuffer records;
+  private final boolean visible;
+  private final RecordIterator iterator;
+  private final boolean needsBrokersStamp;
+
+  // Copied while the checksum has the header in the cache. A reader asks for them many times, and
+  // first when a whole response has gone through the cache since.
+  private final long baseOffset;
+  private final long nextOffset;
+  private final long timestampMs;
+  private final int count;
+  private final boolean isStampedByBroker;
+  private final boolean isMarker;
+
+  public FetchedBatch(
+      DefaultRecordBatch header, ByteBuffer records, boolean visible, RecordIterator iterator) {
+    this(header, records, visible, iterator, true);
+  }
+
+  private FetchedBatch(
+      DefaultRecordBatch header,
+      ByteBuffer records,
+      boolean visible,
+      RecordIterator iterator,
+      boolean needsBrokersStamp) {
+    this.header = header;
+    this.records = records;
+    this.visible = visible;
+    this.iterator = iterator;
+    this.needsBrokersStamp = needsBrokersStamp;
+    baseOffset = header.baseOffset();
+    nextOffset = header.nextOffset();
+    timestampMs = header.maxTimestamp();
+    count = header.countOrNull();
+    isStampedByBroker = header.timestampType() == TimestampType.LOG_APPEND_TIME;
+    isMarker = header.isControlBatch();
+  }
+
+  /** The same batch for windows by arrival, where it can be sound whoever stamped it. */
+  public FetchedBatch untimed() {
+    return new FetchedBatch(header, records, visible, iterator, false);
+  }
+
+  /**
+   * Of some consecutive batches that were fetched as uncommitted, those that a committed reader is
+   * sure to see: those in no transaction, and those whose commit marker is among them.
+   */
+  public static List<FetchedBatch> settled(List<FetchedBatch> batches) {
+    Deque<FetchedBatch> settled = new ArrayDeque<>();
+    Set<Long> committing = new HashSet<>();
+    for (int i = batches.size() - 1; i >= 0; i--) {
+      FetchedBatch batch = batches.get(i);
+      if (batch.isAbortMarker()) {
+        committing.remove(batch.producerId());
+      } else if (batch.isMarker()) {
+        committing.add(batch.producerId());
+      }
+      if (batch.isMarker() || !batch.isTransactional() || committing.contains(batch.producerId())) {
+        settled.addFirst(batch);
+      }
+    }
+    return List.copyOf(settled);
+  }
+
+  @Override
+  public long baseOffset() {
+    return baseOffset;
+  }
+
+  @Override
+  public long nextOffset() {
+    return nextOffset;
+  }
+
+  @Override
+  public long timestampMs() {
+    return timestampMs;
+  }
+
+  @Override
+  public int events() {
+    return visible ? count : 0;
+  }
+
+  public boolean isStampedByBroker() {
+    return isStampedByBroker;
+  }
+
+  @Override
+  public boolean isSound() {
+    return (!needsBrokersStamp || isStampedByBroker())
+        && (isMarker() || count == nextOffset() - baseOffset());
+  }
+
+  /** A broker corrects the offsets in a batch that is compressed, and in no other. */
+  @Override
+  public boolean claimsFalseOffset() {
+    if (header.isCompressed()) {
+      return false;
+    }
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      return all.hasNext() && all.next().offset() != baseOffset();
+    } catch (InvalidRecordException unreadable) {
+      return false; // A search fails there, and so gives no offset at all.
+    }
+  }
+
+  /** Only one batch of a {@code Fetcher} can be open at a time. */
+  @Override
+  public Events open() {
+    return iterator.open(header, records.duplicate());
+  }
+
+  /** Whether it is the commit or abort marker of a transaction. */
+  public boolean isMarker() {
+    return isMarker;
+  }
+
+  /** Whether a reader of committed records would never have been given any of its offsets. */
+  public boolean isMarkerOrAborted() {
+    return !visible;
+  }
+
+  public boolean isAbortMarker() {
+    return isMarker()
+        && count > 0 // Compaction can leave a marker empty.
+        && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
+  }
+
+  @Override
+  public int bytes() {
+    return header.sizeInBytes();
+  }
+
+  /** Never 0. */
+  public long checksum() {
+    return header.checksum() + 1;
+  }
+
+  public boolean isTransactional() {
+    return header.isTransactional();
+  }
+
+  /** The {@link JobVersionHeader} of its first record. */
+  public int jobVersion() {
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      return JobVersionHeader.of(List.of(all.next().headers()));
+    }
+  }
+
+  /**
+   * Hands over its records of results, except for the rows that a {@linkplain BlockHeader block}
+   * covers. If the rest of the batch is such rows, they are not even unpacked. The records name no
+   * topic.
+   */
+  public void forEachUncovered(Consumer<ConsumerRecord<byte[], byte[]>> receiver) {
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      for (Record each = nextOf(all); each != null; each = nextOf(all)) {
+        List<Header> headers = Arrays.asList(each.headers());
+        if (!BlockHeader.isCovered(headers)) {
+          receiver.accept(copyOf(each, NOWHERE));
+        }
+        if (each.offset() + BlockHeader.coveredAfter(headers) >= header.lastOffset()) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Null at the end, and at a record that is malformed. */
+  private static Record nextOf(Iterator<Record> records) {
+    try {
+      return records.hasNext() ? records.next() : null;
+    } catch (KafkaException malformed) {
+      return null;
+    }
+  }
+
+  /** Its records as a consumer of committed ones would give them. They outlive the batch. */
+  public List<ConsumerRecord<byte[], byte[]>> records(TopicPartition in) {
+    List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
+    if (visible) {
+      header.forEach(each -> all.add(copyOf(each, in)));
+    }
+    return all;
+  }
+
+  private ConsumerRecord<byte[], byte[]> copyOf(Record record, TopicPartition in) {
+    return new ConsumerRecord<>(
+        in.topic(),
+        in.partition(),
+        record.offset(),
+        record.timestamp(),
+        header.timestampType(),
+        record.keySize(),
+        record.valueSize(),
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        copyOf(record.headers()),
+        Optional.of(leaderEpoch()));
+  }
+
+  private static Headers copyOf(Header[] headers) {
+    Headers copy = new RecordHeaders();
+    List.of(headers).forEach(each -> copy.add(each.key(), each.value()));
+    return copy;
+  }
+
+  public long producerId() {
+    return header.producerId();
+  }
+
+  @Override
+  public int leaderEpoch() {
+    return header.partitionLeaderEpoch();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.weir.kafka.batch;
+
+import dev.weir.core.sample.EventBlock;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Lists a run of ordinary records, with no branch on the lengths of their varints. It stops before
+ * any that is cut off, malformed, a tombstone or over 8 KB, and leaves that to the {@link
+ * RecordIterator}. One thread owns an instance.
+ */
+final class RecordBlockWalk {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private final int[] timestampStarts = new int[EventBlock.MOST_EVENTS];
+  private final int[] ends = new int[EventBlock.MOST_EVENTS];
+  private int recordBytes;
+
+  /** Adds to a block that has one event, and says how many it then has. */
+  int follow(
+      byte[] buffer, int firstTimestamp, int firstEnd, int limit, int most, EventBlock into) {
+    timestampStarts[0] = firstTimestamp;
+    ends[0] = firstEnd;
+    int bytes = 0;
+    int count = 1;
+    for (int at = firstEnd; count < most; count++) {
+      int ofRecord = (int) word(buffer, at);
+      int body = at + lengthOf(ofRecord);
+      int end = body + valueOf(ofRecord);
+      // After the attributes come the timestamp and the offset, whose values are not needed.
+      long stops = ~word(buffer, body + 1) & 0x8080808080808080L;
+      int bitsOfBoth = Long.numberOfTrailingZeros(stops & (stops - 1));
+      int beforeKey = body + 2 + bitsOfBoth / Byte.SIZE;
+      int ofKey = (int) word(buffer, beforeKey);
+      int key = beforeKey + lengthOf(ofKey);
+      int keyLength = valueOf(ofKey) & ((ofKey & 1) - 1);
+      if (end > limit || key + keyLength > end) {
+        break;
+      }
+      int ofValue = (int) word(buffer, key + keyLength);
+      int value = key + keyLength + lengthOf(ofValue);
+      int tooLong = (ofRecord & ofRecord >> 8) | (ofKey & ofKey >> 8) | (ofValue & ofValue >> 8);
+      int unusual = (tooLong & 0x80) | ((ofRecord | ofValue) & 1) | (bitsOfBoth & Long.SIZE);
+      if (unusual != 0 || value + valueOf(ofValue) > end) {
+        break;
+      }
+      into.set(count, key, keyLength, value, valueOf(ofValue));
+      timestampStarts[count] = body + 1;
+      ends[count] = at = end;
+      bytes += end - body;
+    }
+    recordBytes = bytes;
+    return count;
+  }
+
+  int timestampStart(int index) {
+    return timestampStarts[index];
+  }
+
+  int end(int index) {
+    return ends[index];
+  }
+
+  /** The sum of the lengths that the added records state. */
+  int recordBytes() {
+    return recordBytes;
+  }
+
+  private static long word(byte[] buffer, int at) {
+    return (long) WORD.get(buffer, at);
+  }
+
+  // Of a zigzag varint that has one or two bytes. If its lowest bit is set, it is negative.
+
+  private static int lengthOf(int varint) {
+    return 1 + ((varint >> 7) & 1);
+  }
+
+  private static int valueOf(int varint) {
+    return ((varint & 0x7F) | ((varint >> 1) & 0x3F80 & ((varint << 24) >> 31))) >> 1;
+  }
+}

@@ -1,0 +1,100 @@
+package dev.weir.lab.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.lab.sim.model.PackedBatchGenerator;
+import dev.weir.lab.sim.model.SimulatedJobs;
+import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.BurstSchedule;
+import dev.weir.tools.traffic.Scenario;
+import dev.weir.tools.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Readers of a long tail must skip nothing in a window that they could have read whole. */
+class LongTailReadingTest {
+  private static final long WINDOW_MS = SimulatedJobs.WINDOW_MS;
+  private static final CpuCosts COSTS = new CpuCosts(35, 500, 100, 200, 2, 3000);
+
+  /** What an event costs at those prices, its share of the partials included. */
+  private static final double EVENT_NS = 740;
+
+  private static final double PEAK_OF_A_READER = 25_000;
+  private static final int BURST_FACTOR = 5;
+
+  @Test
+  void aReaderWhoseCodeIsStillBeingCompiledSkipsNothingAtTheCalmRate() {
+    SimulatedCluster cluster = cluster(1, 0.86, 3 * WINDOW_MS);
+    for (long ms = 0; ms < WINDOW_MS + 2000; ms += 100) {
+      cluster.nodes().get(0).cpuShare = Math.min(1, 0.03 * Math.pow(2, ms / 900.0));
+      cluster.runUntil(ms + 100);
+    }
+
+    assertThat(cluster.witness().hasAll(1)).isTrue();
+    assertThat(skipped(cluster)).isZero();
+  }
+
+  @Test
+  void aReaderThatIsSlowForABurstsFirstSecondsCatchesUp() {
+    SimulatedCluster cluster = cluster(1, 0.82, 3 * WINDOW_MS);
+    cluster.runUntil(3 * WINDOW_MS);
+    cluster.nodes().get(0).cpuShare = 0.4;
+    cluster.runUntil(3 * WINDOW_MS + 3000);
+    cluster.nodes().get(0).cpuShare = 1;
+    cluster.runUntil(4 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().hasAll(4)).isTrue();
+    assertThat(skipped(cluster)).isZero();
+  }
+
+  @Test
+  void aSlowReaderLendsToAFastOneThoughTogetherTheyAreNineTenthsBusy() {
+    SimulatedCluster cluster = cluster(2, 0.9, WINDOW_MS);
+    cluster.runUntil(3 * WINDOW_MS);
+    cluster.nodes().get(0).cpuShare = 0.7;
+    cluster.nodes().get(1).cpuShare = 1.3;
+    cluster.runUntil(5 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().marks()).containsKey(ExercisedEdgeCase.RANGE_LENT);
+    assertThat(cluster.witness().hasAll(5)).isTrue();
+    assertThat(skipped(cluster)).isZero();
+  }
+
+  @Test
+  void soDoesOneThatWasSlowBeforeTheBurstBegan() {
+    SimulatedCluster cluster = cluster(2, 0.9, WINDOW_MS);
+    cluster.nodes().get(0).cpuShare = 0.75;
+    cluster.nodes().get(1).cpuShare = 1.25;
+    cluster.runUntil(5 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().marks()).containsKey(ExercisedEdgeCase.RANGE_LENT);
+    assertThat(cluster.witness().hasAll(5)).isTrue();
+    assertThat(skipped(cluster)).isZero();
+  }
+
+  private static long skipped(SimulatedCluster cluster) {
+    return cluster.readers().stream().mapToLong(r -> r.stats().events() - r.stats().opened()).sum();
+  }
+
+  /** The burst takes the share {@code load} of the readers' CPU, and lasts. */
+  private static SimulatedCluster cluster(int readers, double load, long burstMs) {
+    Traffic traffic =
+        new Traffic(
+            new BaseLoad(readers * PEAK_OF_A_READER / BURST_FACTOR, 1, 6000, 8 * readers),
+            BurstSchedule.step(burstMs, Integer.MAX_VALUE, BURST_FACTOR),
+            Set.of(Scenario.ZIPF, Scenario.NO_KEYS),
+            1);
+    double cores = PEAK_OF_A_READER * EVENT_NS / 1e9 / load;
+    List<SimulatedNodeSpec> machines =
+        new ArrayList<>(
+            Collections.nCopies(readers, new SimulatedNodeSpec(cores, 26_000, true, false)));
+    machines.add(new SimulatedNodeSpec(2, 1 << 19, false, true));
+    return new SimulatedCluster(
+        SimulationConfig.of(
+                SimulatedJobs.pacing(95), new PackedBatchGenerator(traffic), machines, 2, COSTS, 1)
+            .keepingLog());
+  }
+}
