@@ -122,8 +122,16 @@ final class Site implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     try (Admin admin = kafka.admin()) {
       NewTopic topic = new NewTopic(input(), partitions, (short) 1);
-      // Verify and replay need all of it, and a slow machine is loaded for longer.
-      topic.configs(Map.of("message.timestamp.type", timestampType, "retention.bytes", "-1"));
+      // Verify and replay need all of it, and a slow machine is loaded for longer. Some tests
+      // stamp records in the far past, which retention by age would delete within seconds.
+      topic.configs(
+          Map.of(
+              "message.timestamp.type",
+              timestampType,
+              "retention.bytes",
+              "-1",
+              "retention.ms",
+              "-1"));
       admin.createTopics(List.of(topic)).all().get();
     }
   }
