@@ -60,7 +60,7 @@ class SourcesIT {
 
   @Test
   void topicsOfTwoKindsGrowAndAreReplayedRecountedAndBilled() throws Exception {
-    try (Site site = new Site(folder, "30s", example())) {
+    try (Site site = new Site(folder, "10s", example())) {
       site.createInput(2, "LogAppendTime");
       createClicks(1, "CreateTime");
       site.startNode();
@@ -83,6 +83,7 @@ class SourcesIT {
       assertThat(Impressions.total(results, "spend")).isEqualTo(spent);
       assertThat(Impressions.total(results, "spent")).isEqualTo(spent);
       assertThat(Impressions.total(results, "clicks")).isEqualTo(clicked);
+      site.verify();
       site.run("replay", "--into", clicks + "-again", "--to", toMs);
       assertThat(before(toMs, site.results(clicks + "-again"))).isEqualTo(before(toMs, results));
       for (String command : List.of("recount", "bill")) {
@@ -93,7 +94,6 @@ class SourcesIT {
       assertThat(site.run("status")).contains(clicks);
       assertThat(Site.succeed(site.start("check", "--job", folder.resolve("job.yaml"))))
           .contains("events of " + clicks, "It rests on clicks.");
-      site.verify("--to", toMs);
     }
   }
 
@@ -123,10 +123,7 @@ class SourcesIT {
       // A slow machine may have left some to the recount.
       assertThat(site.run("recount", "--query", "pacing", "--from", addedMs, "--to", toMs))
           .contains("\"c0\",\"eu\",%d,60,60,1".formatted(60 * 7));
-      if (stamps.equals("LogAppendTime")) {
-        site.verify("--to", toMs); // The job now has topics of both kinds.
-        return;
-      }
+      site.verify();
 
       admin.deleteTopics(List.of(clicks)).all().get();
       long lostMs = System.currentTimeMillis();
