@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.kafka.DaemonThreads;
@@ -141,7 +142,8 @@ public final class InputNumbering implements Sources.Numbering {
 
   /** A record for the job topic that has a whole table. */
   public static ProducerRecord<byte[], byte[]> record(TopicNames topics, InputPartitions table) {
-    byte[] json = JsonRecords.write(new Proposal(JobManifest.FORMAT, table));
+    byte[] json =
+        JsonRecords.write(new Proposal(FormatFeature.SEVERAL_SOURCES.firstFormat(), table));
     return new ProducerRecord<>(topics.job(), 0, null, json);
   }
 }

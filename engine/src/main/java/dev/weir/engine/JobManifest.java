@@ -73,7 +73,7 @@ public record JobManifest(
    * would misread, and name the change in {@link FormatFeature}. Every later manifest must keep the
    * members {@code format} and {@code job_version}.
    */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   /** By job file, since an id is asked for each record and a file may be large. */
   private static final Map<String, String> DIGESTS =

@@ -61,7 +61,7 @@ final class EncodingSettingsParser {
       JobFileYamlNode schema, Encoding encoding, List<Field> members, JobFileRules rules) {
     try {
       RecordReaderFactory.of(encoding, members);
-      if (rules == JobFileRules.CURRENT) {
+      if (!rules.isBeforeFormat4()) {
         RecordReaderFactory.requireFittingTypes(encoding, members);
       }
     } catch (RuntimeException e) {

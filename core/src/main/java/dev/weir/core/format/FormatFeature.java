@@ -42,7 +42,13 @@ public enum FormatFeature {
   BLOCKS(4),
 
   /** Each record of the composers' ledger and snapshots names the job. */
-  COMPOSERS_JOB_ID(4);
+  COMPOSERS_JOB_ID(4),
+
+  /** The job topic numbers the partitions of several sources. */
+  SEVERAL_SOURCES(4),
+
+  /** A quotient by a constant is summed unrounded, and a filtered constant as any other value. */
+  UNROUNDED_SUMS(5);
 
   private final int firstFormat;
 

@@ -16,12 +16,20 @@ public enum JobFileRules {
    * member in the schema, and a string may have escapes.
    */
   STORED_FORMAT_3,
-  /** Format 4, and every new file. */
+  /**
+   * A summed quotient may be rounded in each event, and a filtered sum of a constant is a count.
+   * Its stored sums are in those units. A few more misleading files are accepted.
+   */
+  STORED_FORMAT_4,
+  /** Format 5, and every new file. */
   CURRENT;
 
   public static JobFileRules ofFormat(int format) {
-    if (FormatFeature.VALIDITY_BY_QUERY.isIn(format)) {
+    if (FormatFeature.UNROUNDED_SUMS.isIn(format)) {
       return CURRENT;
+    }
+    if (FormatFeature.VALIDITY_BY_QUERY.isIn(format)) {
+      return STORED_FORMAT_4;
     }
     return FormatFeature.CHECKED_JOB_FILES.isIn(format) ? STORED_FORMAT_3 : UP_TO_FORMAT_2;
   }
@@ -30,6 +38,6 @@ public enum JobFileRules {
    * Whether nodes that know only format 3 may share the job, and its events are read as by them.
    */
   public boolean isBeforeFormat4() {
-    return this != CURRENT;
+    return compareTo(STORED_FORMAT_4) < 0;
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
-import dev.weir.core.job.JobFileRules;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -112,7 +111,7 @@ final class CompiledExpression implements FieldFormula {
       try {
         return load(source(translator, List.of(node), fields, forms.next()));
       } catch (InternalCompilerException tooLarge) {
-        if (translator.rules == JobFileRules.CURRENT || !forms.hasNext()) {
+        if (!translator.rules.isBeforeFormat4() || !forms.hasNext()) {
           throw tooLarge;
         }
         if (node.isA(SqlKind.CASE) && ((RexCall) node).getOperands().size() > FOUR_BRANCHES) {

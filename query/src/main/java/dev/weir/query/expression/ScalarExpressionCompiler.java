@@ -58,7 +58,7 @@ public final class ScalarExpressionCompiler {
       }
       Field field = fieldFor(name, node, fields);
       var formula = new CompiledExpression(translator, held, node, fields, field.scale());
-      if (rules == JobFileRules.CURRENT) {
+      if (!rules.isBeforeFormat4()) {
         CompiledExpression.checkConstants(translator, node);
       }
       return (node.getType().isNullable() ? field.asOptional() : field)

@@ -45,7 +45,7 @@ public record SqlQuery(
     if (schema.rules() != JobFileRules.UP_TO_FORMAT_2) {
       FlinkSyntaxRewriter.refuseSample(sql);
     }
-    if (schema.rules() == JobFileRules.CURRENT) {
+    if (!schema.rules().isBeforeFormat4()) {
       FlinkSyntaxRewriter.refusePrefixedStrings(sql);
     }
     TopNTranslator.checkOverCalls(select);
