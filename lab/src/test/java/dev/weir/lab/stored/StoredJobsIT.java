@@ -70,6 +70,11 @@ class StoredJobsIT {
   }
 
   @Test
+  void aComposedJobOfFormat4Resumes() throws IOException {
+    assertResumes("format-4-composed");
+  }
+
+  @Test
   void theSumsThatFormat3SavedBecomeDurableRollups() throws Exception {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
     Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-3");
