@@ -8,6 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.query.format.BadFields;
 import dev.weir.query.format.FullEventReader;
 import dev.weir.query.format.LargeEvents;
@@ -28,6 +29,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
   private final Decoder members;
   private final BadFields bad;
+  private final Sources sources;
   private final List<Field> fields;
   private final int first;
   private final int[] keyFields;
@@ -51,6 +53,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   ComputedFieldsDecoder(Job job, Decoder members) {
     this.members = members;
     bad = new BadFields(job);
+    sources = job.sources();
     fields = job.fields();
     first = job.members().size();
     computations =
@@ -185,7 +188,8 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   }
 
   private boolean hasBadInput(int field, Event event) {
-    return computations[field].formula().inputs().stream().anyMatch(event::isBad);
+    return computations[field].formula().inputsIn(sources.numberOf(event)).stream()
+        .anyMatch(event::isBad);
   }
 
   /** WHERE and FILTER go by a well-formed key, even if the value contradicts it. */

@@ -7,6 +7,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobSource;
 import dev.weir.core.job.SourceJobs;
+import dev.weir.core.job.Sources;
 import dev.weir.core.sample.DecodeGate;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.RegistryDecoder;
@@ -17,8 +18,9 @@ import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableReadyGate;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,11 +53,13 @@ public final class Decoders {
       return withRegistry(job.encoding(), ofValues(job, ofMembers(job), isSettled));
     }
     List<Decoder> bySource = new ArrayList<>();
+    List<Decoder> membersBySource = new ArrayList<>();
     for (JobSource source : job.sources().list()) {
       Decoder members = new SourceMembersDecoder(job, bySource.size());
+      membersBySource.add(members);
       bySource.add(withRegistry(source.encoding(), ofValues(job, members, isSettled)));
     }
-    return new SourcesDecoder(bySource);
+    return new SourcesDecoder(bySource, membersBySource);
   }
 
   private static Decoder withRegistry(Encoding encoding, Decoder values) {
@@ -105,7 +109,9 @@ public final class Decoders {
   /** Passes the batches that a decoder can read without waiting. One thread then owns it. */
   public static DecodeGate decodableNow(Job job) {
     Predicate<EventBatch> hasSchemas = hasSchemas(job);
-    DecodeGate gate = (batch, windowMs) -> hasSchemas.test(batch);
+    long framed = withRegistry(job);
+    DecodeGate gate =
+        (source, batch, windowMs) -> !Sources.has(framed, source) || hasSchemas.test(batch);
     List<FollowedTable> tables = FollowedTable.of(job);
     return tables.isEmpty() ? gate : new TableReadyGate(tables, gate);
   }
@@ -117,12 +123,22 @@ public final class Decoders {
         .orElse(batch -> true);
   }
 
-  /** Hears of batches that a decoder will read, and may wait for. One thread then owns it. */
-  public static Consumer<EventBatch> forewarning(Job job) {
-    return job.encoding()
-        .registry()
-        .<Consumer<EventBatch>>map(address -> new SchemaReadyBatchGate(address)::expect)
-        .orElse(batch -> {});
+  /**
+   * Hears of batches that a decoder will read and may wait for, with their partitions. One thread
+   * then owns it.
+   */
+  public static ObjIntConsumer<EventBatch> forewarning(Job job) {
+    long framed = withRegistry(job);
+    Optional<SchemaReadyBatchGate> gate = job.encoding().registry().map(SchemaReadyBatchGate::new);
+    return (batch, partition) ->
+        gate.filter(any -> Sources.has(framed, job.sourceOf(partition)))
+            .ifPresent(its -> its.expect(batch));
+  }
+
+  /** The set of sources whose events name a schema. In any other, those bytes are data. */
+  private static long withRegistry(Job job) {
+    Sources all = job.sources();
+    return all.where(s -> !all.areSeveral() || all.list().get(s).encoding().registry().isPresent());
   }
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */

@@ -102,7 +102,7 @@ final class LookupTableSettingsParser {
     try {
       return rules.isBeforeFormat4()
           ? CsvTable.literally(text, columns)
-          : CsvTable.asSaved(text, columns);
+          : CsvTable.asSaved(text, columns, rules);
     } catch (IllegalArgumentException e) {
       throw csv.wrong("%s", e.getMessage());
     }

@@ -64,13 +64,19 @@ final class SourceMembersDecoder implements Decoder {
     fromKey = new Event(source.fields().size());
     constants = new Event(fieldOf.length);
     for (int member : all) {
-      Object constant = source.columns().get(member).constant();
-      if (constant instanceof Long units) {
-        constants.setNumber(member, units);
-      } else if (constant instanceof String text) {
-        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        constants.setText(member, Arrays.copyOf(bytes, bytes.length + PADDING), 0, bytes.length);
-      }
+      set(constants, member, source.columns().get(member).constant());
+    }
+    for (int field = 0; field < source.fields().size(); field++) {
+      set(fromKey, field, source.fields().get(field).standIn());
+    }
+  }
+
+  private static void set(Event event, int field, Object constant) {
+    if (constant instanceof Long units) {
+      event.setNumber(field, units);
+    } else if (constant instanceof String text) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      event.setText(field, Arrays.copyOf(bytes, bytes.length + PADDING), 0, bytes.length);
     }
   }
 
@@ -107,6 +113,17 @@ final class SourceMembersDecoder implements Decoder {
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     if (!keyGivesStratum || !keys.readKey(buffer, start, length, fromKey)) {
+      return false;
+    }
+    give(ofKey, fromKey, into);
+    return true;
+  }
+
+  @Override
+  public boolean readShortKey(KafkaRecord at, Event into) {
+    if (keys == null
+        || keyGivesStratum
+        || !keys.readKey(at.buffer(), at.keyStart(), at.keyLength(), fromKey)) {
       return false;
     }
     give(ofKey, fromKey, into);

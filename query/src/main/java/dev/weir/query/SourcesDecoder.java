@@ -11,16 +11,26 @@ import java.util.Set;
 /** Hands each batch of a job with several sources to that source's decoder. One thread owns it. */
 final class SourcesDecoder implements Decoder {
   private final List<Decoder> bySource;
+  private final List<Decoder> membersBySource;
   private Decoder current;
+  private int source;
 
-  SourcesDecoder(List<Decoder> bySource) {
+  /** Each of {@code bySource} is built on that of {@code membersBySource}. */
+  SourcesDecoder(List<Decoder> bySource, List<Decoder> membersBySource) {
+    this.membersBySource = membersBySource;
     this.bySource = bySource;
     current = bySource.get(0);
   }
 
   @Override
   public void beginSource(int source) {
+    this.source = source;
     current = bySource.get(source);
+  }
+
+  @Override
+  public boolean readShortKey(KafkaRecord record, Event into) {
+    return membersBySource.get(source).readShortKey(record, into);
   }
 
   @Override

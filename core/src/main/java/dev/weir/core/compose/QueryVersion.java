@@ -77,11 +77,11 @@ record QueryVersion(Job job, Query query) {
 
   /** Its own aggregate that means the same as one of another version's. */
   Optional<Aggregate> find(QueryVersion other, Aggregate theirs) {
-    String meaning = QueryMeaning.describe(other.job, theirs);
+    String meaning = QueryMeaning.describe(other.job, other.query, theirs);
     return Stream.concat(
             Stream.of(Aggregate.count(Condition.ALWAYS)),
             query.stated().measures().stream().flatMap(Measure::aggregates))
-        .filter(own -> QueryMeaning.describe(job, own).equals(meaning))
+        .filter(own -> QueryMeaning.describe(job, query, own).equals(meaning))
         .findFirst();
   }
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 public sealed interface Condition {
 
   Condition ALWAYS = new All(List.of());
+  Condition NEVER = new Any(List.of());
 
   boolean test(Event event);
 

@@ -95,6 +95,14 @@ public interface Decoder {
   boolean readKey(byte[] buffer, int start, int length, Event into);
 
   /**
+   * The same for a source whose key has only some of the stratum's fields, as when another source's
+   * is longer. The rest get stand-ins, so it serves only to count an invalid event.
+   */
+  default boolean readShortKey(KafkaRecord record, Event into) {
+    return false;
+  }
+
+  /**
    * The cheapest look, for an event whose key gave its stratum. Sets each of {@link
    * Job#summedFields()} to a size between 0 and the field's cap. In a well-formed value, no good
    * field's true value is above its size; the size should be the true value wherever that is cheap

@@ -3,7 +3,6 @@ package dev.weir.core.job;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 
 /**
  * How a field gets its value when no member of the event holds it.
@@ -28,11 +27,17 @@ public record FieldComputation(
 
   /** The same, if a query uses the value for these events too. */
   public FieldComputation alsoNeededBy(String query, Condition where) {
-    BinaryOperator<Condition> either =
-        (one, other) -> one.equals(other) ? one : new Condition.Any(List.of(one, other));
+
     Map<String, Condition> byQuery = new HashMap<>(neededByQuery);
-    byQuery.merge(query, where, either);
-    return new FieldComputation(formula, either.apply(needed, where), Map.copyOf(byQuery));
+    byQuery.merge(query, where, FieldComputation::either);
+    return new FieldComputation(formula, either(needed, where), Map.copyOf(byQuery));
+  }
+
+  private static Condition either(Condition one, Condition other) {
+    if (one.equals(other) || other.equals(Condition.NEVER)) {
+      return one;
+    }
+    return one.equals(Condition.NEVER) ? other : new Condition.Any(List.of(one, other));
   }
 
   FieldComputation withoutRows() {

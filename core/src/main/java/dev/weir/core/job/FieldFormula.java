@@ -14,6 +14,11 @@ public interface FieldFormula {
   /** The fields that it reads, all of which come before its own. */
   List<Integer> inputs();
 
+  /** Those of its inputs that it reads in the events of one of a job's sources. */
+  default List<Integer> inputsIn(int source) {
+    return inputs();
+  }
+
   /**
    * The value for one event.
    *

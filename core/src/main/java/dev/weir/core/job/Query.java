@@ -51,12 +51,17 @@ public record Query(
 
   /** The fields that it groups by, tests or measures, perhaps more than once. */
   public Stream<Integer> fields() {
+    return fieldsBeside(where.fields());
+  }
+
+  /** The same, with other fields in place of those of its WHERE. */
+  Stream<Integer> fieldsBeside(Stream<Integer> tested) {
     Stream<Integer> measured =
         measures.stream()
             .flatMap(Measure::aggregates)
             .flatMap(each -> Stream.concat(Stream.of(each.field()), each.filter().fields()))
             .filter(field -> field != Aggregate.COUNT);
-    return Stream.concat(Stream.concat(groupBy.stream(), where.fields()), measured);
+    return Stream.concat(Stream.concat(groupBy.stream(), tested), measured);
   }
 
   /** The {@linkplain Aggregate#state states} of its percentiles and distinct counts. */

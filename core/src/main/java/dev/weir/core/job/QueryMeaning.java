@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * What a query asks of the events, with fields called by name and not by their place in a job.
@@ -21,31 +20,18 @@ import java.util.stream.Stream;
 public record QueryMeaning(String groups, List<Map.Entry<String, String>> measures) {
 
   public static QueryMeaning of(Job job, Query query) {
+    FieldMeanings meanings = FieldMeanings.in(job, query);
+    List<Field> named = job.groupFields(query);
     String groupBy =
-        query.groupBy().stream()
-            .map(i -> describe(job, i) + " as " + query.aliases().get(i))
+        IntStream.range(0, named.size())
+            .mapToObj(i -> meanings.of(query.groupBy().get(i)) + " as " + named.get(i).name())
             .collect(joining(", "));
+    // A query of a job's first topic keeps its meaning when other sources are added.
+    List<String> topics = meanings.sources().stream().map(job.topics()::get).toList();
+    String from = topics.equals(List.of(job.topic())) ? "" : " from " + topics;
     return new QueryMeaning(
-        groupBy + " where " + describeRows(job, query),
-        query.measures().stream().map(m -> Map.entry(m.name(), describe(job, m))).toList());
-  }
-
-  /** A query of a job's first topic keeps its meaning when other sources are added. */
-  private static String describeRows(Job job, Query query) {
-    if (!job.sources().areSeveral()) {
-      return describe(job, query.where());
-    }
-    long read = job.sourcesOf(query);
-    Condition ofSources = job.sources().only(read);
-    List<Condition> rest =
-        Terms.conjuncts(query.where()).filter(part -> !part.equals(ofSources)).toList();
-    List<String> topics =
-        IntStream.range(0, job.sources().count())
-            .filter(s -> Sources.has(read, s))
-            .mapToObj(job.topics()::get)
-            .toList();
-    return describe(job, rest.size() == 1 ? rest.get(0) : new Condition.All(rest))
-        + (topics.equals(List.of(job.topic())) ? "" : " from " + topics);
+        groupBy + " where " + meanings.of(query.where()) + from,
+        query.measures().stream().map(m -> Map.entry(m.name(), describe(job, query, m))).toList());
   }
 
   /** For a composed query: what its panes hold, and in which windows it counts an event. */
@@ -67,7 +53,12 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
     return composition
         .eventTime()
         .map(each -> EventTimeSlotFormula.of(job.fields().get(each.slotField())).orElseThrow())
-        .map(slot -> slot.inputs().stream().map(i -> describe(job, i)).toList().toString())
+        .map(
+            slot ->
+                slot.inputs().stream()
+                    .map(FieldMeanings.in(job, composition.stated())::of)
+                    .toList()
+                    .toString())
         .orElse("the log's clock");
   }
 
@@ -79,22 +70,23 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
         .collect(Collectors.toSet());
   }
 
-  private static String describe(Job job, Measure measure) {
+  private static String describe(Job job, Query query, Measure measure) {
     return measure.factor()
-        + describe(job, measure.numerator())
-        + measure.denominator().map(bottom -> " / " + describe(job, bottom)).orElse("");
+        + describe(job, query, measure.numerator())
+        + measure.denominator().map(bottom -> " / " + describe(job, query, bottom)).orElse("");
   }
 
   /** Equal for aggregates of two versions of a job if they mean the same. */
-  public static String describe(Job job, Aggregate aggregate) {
+  public static String describe(Job job, Query query, Aggregate aggregate) {
+    FieldMeanings meanings = FieldMeanings.in(job, query);
     int field = aggregate.field();
     String of =
         field == Aggregate.COUNT
             ? "*"
-            : describe(job, field) + (job.fields().get(field).optional() ? " or null" : "");
+            : meanings.of(field) + (job.fields().get(field).optional() ? " or null" : "");
     String fraction =
         aggregate.kind() == Aggregate.Kind.PERCENTILE ? ", " + aggregate.fraction() : "";
-    return aggregate.kind() + "(" + of + fraction + ") where " + describe(job, aggregate.filter());
+    return aggregate.kind() + "(" + of + fraction + ") where " + meanings.of(aggregate.filter());
   }
 
   /**
@@ -106,72 +98,15 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
    */
   public record Terms(Optional<String> field, Set<String> conditions) {
 
-    public static Terms of(Job job, Aggregate sum) {
+    public static Terms of(Job job, Query query, Aggregate sum) {
+      FieldMeanings meanings = FieldMeanings.in(job, query);
       return new Terms(
-          Optional.of(sum.field()).filter(i -> i != Aggregate.COUNT).map(i -> describe(job, i)),
-          conjuncts(sum.filter()).map(part -> describe(job, part)).collect(Collectors.toSet()));
-    }
-
-    private static Stream<Condition> conjuncts(Condition condition) {
-      return condition instanceof Condition.All all
-          ? all.parts().stream().flatMap(Terms::conjuncts)
-          : Stream.of(condition);
+          Optional.of(sum.field()).filter(i -> i != Aggregate.COUNT).map(meanings::of),
+          meanings.conjuncts(sum.filter()).map(meanings::of).collect(Collectors.toSet()));
     }
 
     public boolean takesEveryEventOf(Terms other) {
       return other.conditions.containsAll(conditions);
     }
-  }
-
-  private static String describe(Job job, Condition condition) {
-    if (condition instanceof Condition.All all) {
-      return "all" + all.parts().stream().map(part -> describe(job, part)).toList();
-    } else if (condition instanceof Condition.Any any) {
-      return "any" + any.parts().stream().map(part -> describe(job, part)).toList();
-    }
-    Condition.Leaf leaf = (Condition.Leaf) condition;
-    return describe(job, leaf.field()) + " " + onFirstField(leaf);
-  }
-
-  private static Condition onFirstField(Condition.Leaf leaf) {
-    if (leaf instanceof Condition.TextIn text) {
-      return new Condition.TextIn(0, text.values(), text.negated());
-    } else if (leaf instanceof Condition.Between range) {
-      return new Condition.Between(0, range.low(), range.high(), range.negated());
-    }
-    return new Condition.Present(0, ((Condition.Present) leaf).negated());
-  }
-
-  /** An expression's name is the spelling that the job has first, perhaps in another query. */
-  private static String describe(Job job, int index) {
-    Field field = job.fields().get(index);
-    String what =
-        field
-            .computation()
-            .flatMap(computed -> computed.formula().meaning(input -> describe(job, input)))
-            .orElseGet(() -> byName(job, field));
-    return what + otherPaths(job, index) + field.type() + field.scale();
-  }
-
-  /** Where any of several sources has a member, if that is not where the first has it. */
-  private static String otherPaths(Job job, int index) {
-    return job.sources().list().stream()
-        .filter(
-            source -> index < source.columns().size() && !source.columns().get(index).isConstant())
-        .map(source -> source.fields().get(source.columns().get(index).field()).path())
-        .filter(path -> !path.equals(job.fields().get(index).path()))
-        .map(List::toString)
-        .collect(joining());
-  }
-
-  /** A looked-up field is named by its column or its table, and depends on its inputs too. */
-  private static String byName(Job job, Field field) {
-    String inputs =
-        field.computation().stream()
-            .flatMap(computed -> computed.formula().inputs().stream())
-            .map(input -> "(" + describe(job, input) + ")")
-            .sorted()
-            .collect(joining());
-    return field.name() + field.path() + inputs;
   }
 }

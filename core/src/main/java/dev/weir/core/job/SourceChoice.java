@@ -2,9 +2,6 @@ package dev.weir.core.job;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +18,14 @@ public record SourceChoice(Map<Integer, JobSource.Value> bySource) implements Fi
   }
 
   @Override
+  public List<Integer> inputsIn(int source) {
+    JobSource.Value value = bySource.get(source);
+    return value == null || value.isConstant()
+        ? List.of(Sources.FIELD)
+        : List.of(Sources.FIELD, value.field());
+  }
+
+  @Override
   public Object evaluate(Object[] fields) {
     JobSource.Value value = bySource.get(((Long) fields[Sources.FIELD]).intValue());
     if (value == null) {
@@ -32,16 +37,5 @@ public record SourceChoice(Map<Integer, JobSource.Value> bySource) implements Fi
   @Override
   public boolean mayFail() {
     return false;
-  }
-
-  @Override
-  public Optional<String> meaning(IntFunction<String> ofField) {
-    Map<Integer, String> parts = new TreeMap<>();
-    bySource.forEach(
-        (source, value) ->
-            parts.put(
-                source,
-                value.isConstant() ? "=" + value.constant() : ofField.apply(value.field())));
-    return Optional.of(parts.toString());
   }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The topics of a job that reads several. Such a job has one kind of event, whose members are all
@@ -89,6 +90,37 @@ public final class Sources {
       return Condition.ALWAYS;
     }
     return each.size() == 1 ? each.get(0) : new Condition.Any(each);
+  }
+
+  /** The number of an event's source. */
+  public int numberOf(Event event) {
+    return areSeveral() ? (int) event.number(FIELD) : 0;
+  }
+
+  /** False if a condition rules out a source's events by their source alone. */
+  public boolean admits(Condition condition, int source) {
+    if (!areSeveral()) {
+      return true;
+    } else if (condition instanceof Condition.All all) {
+      return all.parts().stream().allMatch(part -> admits(part, source));
+    } else if (condition instanceof Condition.Any any) {
+      return any.parts().stream().anyMatch(part -> admits(part, source));
+    }
+    return !(condition instanceof Condition.Between one
+        && one.field() == FIELD
+        && one.low() != source);
+  }
+
+  /** The fields that a condition tests in the events of one source. */
+  Stream<Integer> testedBy(Condition condition, int source) {
+    if (!admits(condition, source)) {
+      return Stream.empty();
+    } else if (condition instanceof Condition.All all) {
+      return all.parts().stream().flatMap(part -> testedBy(part, source));
+    } else if (condition instanceof Condition.Any any) {
+      return any.parts().stream().flatMap(part -> testedBy(part, source));
+    }
+    return condition.fields();
   }
 
   /** The set that holds only a stratum's source. */

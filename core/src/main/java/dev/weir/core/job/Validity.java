@@ -2,12 +2,12 @@ package dev.weir.core.job;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Says for which queries an event with some bad fields is still valid: for those that read none of
@@ -35,6 +35,9 @@ public final class Validity {
   private final List<Rule> rules = new ArrayList<>();
   private final Map<String, Integer> ruleByQuery = new HashMap<>();
 
+  /** By rule, the set of sources whose keys have every field of the stratum that it reads. */
+  private final long[] keySuffices;
+
   public Validity(Job job) {
     this.job = job;
     for (Query query : job.queries()) {
@@ -44,6 +47,17 @@ public final class Validity {
       }
       ruleByQuery.put(query.name(), rules.indexOf(rule));
     }
+    keySuffices =
+        rules.stream()
+            .mapToLong(rule -> job.sources().where(source -> keySuffices(rule, source)))
+            .toArray();
+  }
+
+  private boolean keySuffices(Rule rule, int source) {
+    return !job.sources().areSeveral()
+        || job.keyFields().stream()
+            .filter(field -> needs(rule, field, source))
+            .allMatch(field -> job.sources().list().get(source).keyGivesAll(List.of(field)));
   }
 
   private Rule everyField() {
@@ -53,24 +67,49 @@ public final class Validity {
   }
 
   private Rule fieldsOf(Query query) {
+    long sources = job.sourcesOf(query);
+    List<Set<Integer>> read =
+        IntStream.range(0, job.sources().count())
+            .mapToObj(
+                source -> Sources.has(sources, source) ? readIn(source, query) : Set.<Integer>of())
+            .toList();
     Map<Integer, Condition> needed = new HashMap<>();
-    Stream<Integer> computed =
-        IntStream.range(0, job.fields().size())
-            .filter(
-                field ->
-                    job.fields().get(field).computation().stream()
-                        .anyMatch(how -> how.neededByQuery().containsKey(query.name())))
-            .boxed();
-    Stream.concat(query.fields(), computed).forEach(field -> need(field, query, needed));
-    return new Rule(needed, !query.isInEventTime(), job.sourcesOf(query));
+    for (int field : read.stream().flatMap(Set::stream).distinct().toList()) {
+      needed.put(
+          field,
+          job.fields()
+              .get(field)
+              .computation()
+              .map(how -> how.neededBy(query.name()))
+              .orElseGet(() -> whereNeeded(field, sources, read)));
+    }
+    return new Rule(needed, !query.isInEventTime(), sources);
   }
 
-  private void need(int field, Query query, Map<Integer, Condition> needed) {
-    FieldComputation how = job.fields().get(field).computation().orElse(null);
-    Condition where = how == null ? Condition.ALWAYS : how.neededBy(query.name());
-    if (needed.put(field, where) == null && how != null) {
-      how.formula().inputs().forEach(input -> need(input, query, needed));
+  /** It leaves out only the sources that it must, so that more queries can share a rule. */
+  private Condition whereNeeded(int member, long sources, List<Set<Integer>> read) {
+    Sources all = job.sources();
+    return all.only(
+        all.where(
+            source ->
+                read.get(source).contains(member)
+                    || !Sources.has(sources, source)
+                    || all.list().get(source).columns().get(member).isConstant()));
+  }
+
+  /** The fields that a query reads in the events of one source. */
+  private Set<Integer> readIn(int source, Query query) {
+    Set<Integer> read =
+        new HashSet<>(query.fieldsBeside(job.sources().testedBy(query.where(), source)).toList());
+    for (int field = job.fields().size() - 1; field >= job.members().size(); field--) {
+      FieldComputation how = job.fields().get(field).computation().orElseThrow();
+      Condition used = how.neededByQuery().get(query.name());
+      if (read.contains(field) || (used != null && job.sources().admits(used, source))) {
+        read.add(field);
+        read.addAll(how.formula().inputsIn(source));
+      }
     }
+    return read;
   }
 
   public int ruleOf(Query query) {
@@ -109,8 +148,13 @@ public final class Validity {
 
   /** Whether any query of a source reads a field. */
   public boolean isRead(int field, int source) {
-    return rules.stream()
-        .anyMatch(r -> Sources.has(r.sources, source) && r.needed.containsKey(field));
+    return rules.stream().anyMatch(r -> needs(r, field, source));
+  }
+
+  private boolean needs(Rule rule, int field, int source) {
+    return Sources.has(rule.sources, source)
+        && rule.needed.containsKey(field)
+        && job.sources().admits(rule.needed.get(field), source);
   }
 
   /** Whether any query reads a field. */
@@ -142,6 +186,11 @@ public final class Validity {
     if (passes(rule, event)) {
       return event;
     }
-    return rule == loosestRule() || rules.get(rule).keyCounts ? key : null;
+    if (key == null || rule == loosestRule()) {
+      return key;
+    }
+    return rules.get(rule).keyCounts && Sources.has(keySuffices[rule], job.sources().numberOf(key))
+        ? key
+        : null;
   }
 }

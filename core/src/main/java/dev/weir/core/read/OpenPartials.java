@@ -108,7 +108,8 @@ final class OpenPartials {
   /** Whether a cursor is to read a batch, and not leave it unread. */
   boolean mayRead(PartitionCursor cursor, EventBatch batch) {
     boolean reads =
-        cursor.gaps < MOST_GAPS && scanners.decodableNow.passes(batch, cursor.windowMs());
+        cursor.gaps < MOST_GAPS
+            && scanners.decodableNow.passes(scanners.sourceOf(cursor), batch, cursor.windowMs());
     if (!reads) { // It took time all the same.
       cursor.timeShare.read(batch.nextOffset() - batch.baseOffset());
       scanners.throughput.count(batch.events(), 0);

@@ -54,7 +54,7 @@ public final class Reader {
 
     /** For events that can always be decoded. */
     public Setup(BatchScanner.Setup scanning, boolean keepsOrder, Outbox outbox, LongSupplier ids) {
-      this(scanning, keepsOrder, outbox, ids, (batch, windowMs) -> true);
+      this(scanning, keepsOrder, outbox, ids, (source, batch, windowMs) -> true);
     }
   }
 

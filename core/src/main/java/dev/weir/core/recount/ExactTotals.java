@@ -180,7 +180,9 @@ public final class ExactTotals {
       invalid++;
       bySource.addInvalid();
     }
-    boolean keyed = decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields);
+    boolean keyed =
+        decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields)
+            || (!valid && compiled.job().keyGivesStratum() && decoder.readShortKey(at, keyFields));
     if (keyed) {
       event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
     }

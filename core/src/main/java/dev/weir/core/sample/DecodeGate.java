@@ -4,7 +4,7 @@ package dev.weir.core.sample;
 public interface DecodeGate {
 
   /** A batch that fails is left unread. */
-  boolean passes(EventBatch batch, long windowMs);
+  boolean passes(int source, EventBatch batch, long windowMs);
 
   /**
    * Whether the batches of a window should stay in the log for now, as if their broker were slow.

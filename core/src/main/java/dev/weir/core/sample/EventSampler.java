@@ -48,6 +48,11 @@ final class EventSampler {
 
   private final EventViews views;
 
+  // What the last invalid event counts as, if its source's key has only part of the stratum.
+  private final boolean keyGivesStratum;
+  private final Event shortKey;
+  private boolean hasShortKey;
+
   // The current batch.
   private int partition;
   private long decodeStream;
@@ -89,6 +94,8 @@ final class EventSampler {
     valuesAreSizes = compiled.job().peek() && !testsFields;
     event = new Event(compiled.job().fields().size());
     views = new EventViews(compiled.validity(), event);
+    keyGivesStratum = compiled.job().keyGivesStratum();
+    shortKey = new Event(compiled.job().fields().size());
     sizes = new double[compiled.channels()];
     sizes[0] = 1;
     plainValues = new long[terms.length];
@@ -285,7 +292,7 @@ final class EventSampler {
   /** Adds an event that was certain to be decoded. Sizes are what a peek would have found. */
   private void addUnpeeked(EventBatch.Events at, int ofKey, boolean valid) {
     boolean keyed = ofKey != StratumTable.NO_KEY;
-    if (!keyed && !valid && !isValidForSome()) {
+    if (!keyed && !valid && !hasShortKey && !isValidForSome()) {
       invalid.add(0, event, 1, partition, range != null);
       return;
     }
@@ -376,8 +383,12 @@ final class EventSampler {
     }
     String reason = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
     if (reason != null) {
+      hasShortKey = keyGivesStratum && decoder.readShortKey(at, shortKey);
       if (!event.hasBadFields()) {
         event.clear();
+        if (hasShortKey) {
+          event.copy(stratumFields, shortKey);
+        }
       }
       invalid.noteIfUnreadable(reason);
       setup.rejects().invalid(partition, at.offset(), reason);
@@ -425,7 +436,7 @@ final class EventSampler {
         key.copy(stratumFields, event);
       }
     }
-    views.judge(valid, keyed ? key : null);
+    views.judge(valid, keyed ? key : hasShortKey ? shortKey : null);
     for (int i = 0; i < sketches.length && number != StratumTable.UNKNOWN; i++) {
       sketches[i].offer(strata.shardOf(number), views, range);
     }

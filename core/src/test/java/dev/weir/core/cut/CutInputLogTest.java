@@ -45,7 +45,7 @@ class CutInputLogTest {
               false,
               (output, checkpoints) -> partials.add(output.partials().get(0)),
               new SplittableRandom(1)::nextLong,
-              (batch, windowMs) -> (log.nowMs += log.scanMs) > 0));
+              (source, batch, windowMs) -> (log.nowMs += log.scanMs) > 0));
   private final NodeSightings sightings = new NodeSightings();
   private final CutInputLog cutLog =
       new CutInputLog(log, new CutSchedule(window(0), timeMs -> WINDOW_MS), sightings);

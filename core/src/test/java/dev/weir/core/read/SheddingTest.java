@@ -345,7 +345,7 @@ class SheddingTest {
                 false,
                 outbox,
                 () -> ++ids,
-                (batch, windowMs) -> decodable.test(batch)));
+                (source, batch, windowMs) -> decodable.test(batch)));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       reader.assign(partition, new Checkpoint(window(0), 0, true, window(0)));
     }

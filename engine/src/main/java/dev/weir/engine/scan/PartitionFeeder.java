@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -44,7 +45,7 @@ final class PartitionFeeder implements AutoCloseable {
   private final InputConnection input;
   private final InputLog log;
 
-  private final Consumer<EventBatch> forewarning;
+  private final ObjIntConsumer<EventBatch> forewarning;
   private final long patienceMs;
   private final ArrayDeque<EventBatch> fetched = new ArrayDeque<>();
 
@@ -206,7 +207,7 @@ final class PartitionFeeder implements AutoCloseable {
           return true;
         }
         fetched.addAll(answer.get().batches());
-        fetched.forEach(forewarning);
+        fetched.forEach(batch -> forewarning.accept(batch, read.range().partition()));
         if (answer.get().nextOffset(want.offset()) == want.offset()) {
           deliver(); // A batch of no offsets may end the read, and is no progress otherwise.
         }

@@ -92,7 +92,7 @@ public final class ExactSums {
   private static int slotIn(
       QueryResultHistory history, QueryResultHistory asked, Aggregate aggregate) {
     if (!aggregate.isSum() && !aggregate.isSketch()) {
-      return history.rules().extremes().indexOf(asked.job(), aggregate);
+      return history.rules().extremes().indexOf(asked.job(), asked.query(), aggregate);
     }
     int slot = asked.rules().slotOf(aggregate);
     SlotSource source = slot < 0 ? null : SlotSource.best(history, asked, slot);

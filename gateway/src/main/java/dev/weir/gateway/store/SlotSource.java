@@ -31,8 +31,8 @@ record SlotSource(int slot, boolean isSame, double multiple) {
       QueryResultHistory from, int source, QueryResultHistory to, int slot) {
     Measure theirs = from.rules().measure(source);
     Measure ours = to.rules().measure(slot);
-    Terms known = Terms.of(from.job(), theirs.numerator());
-    Terms wanted = Terms.of(to.job(), ours.numerator());
+    Terms known = Terms.of(from.job(), from.query(), theirs.numerator());
+    Terms wanted = Terms.of(to.job(), to.query(), ours.numerator());
     if (theirs.numerator().isSketch() || ours.numerator().isSketch()) {
       boolean isSame = theirs.numerator().kind() == ours.numerator().kind() && known.equals(wanted);
       return isSame ? new SlotSource(source, true, 1) : NONE;

@@ -3,6 +3,7 @@ package dev.weir.gateway.totals;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning.Terms;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.gateway.row.ServedBound;
@@ -21,10 +22,12 @@ public final class ExtremeColumns {
   private static final long MOST_UNITS = 1L << 50;
 
   private final Job job;
+  private final Query query;
   private final int[] columns;
   private final List<Measure> measures;
 
-  ExtremeColumns(Job job, List<ResultColumn> all) {
+  ExtremeColumns(Job job, Query query, List<ResultColumn> all) {
+    this.query = query;
     this.job = job;
     columns =
         IntStream.range(0, all.size())
@@ -43,12 +46,13 @@ public final class ExtremeColumns {
   }
 
   /** Where it has an extreme of some version of the job, or -1. */
-  public int indexOf(Job theirs, Aggregate extreme) {
+  public int indexOf(Job theirs, Query asking, Aggregate extreme) {
     return IntStream.range(0, size())
         .filter(index -> measures.get(index).numerator().kind() == extreme.kind())
         .filter(
             index ->
-                Terms.of(job, measures.get(index).numerator()).equals(Terms.of(theirs, extreme)))
+                Terms.of(job, query, measures.get(index).numerator())
+                    .equals(Terms.of(theirs, asking, extreme)))
         .findFirst()
         .orElse(-1);
   }

@@ -81,7 +81,7 @@ public final class TotalsRules {
     breakdown = job.isBreakdown(query);
     z = ConfidenceConstants.stated(query.stated().confidence()).z();
     List<ResultColumn> added = schedule.overlaps() || query.isSelective() ? List.of() : columns;
-    extremes = new ExtremeColumns(job, added);
+    extremes = new ExtremeColumns(job, query, added);
     measureOfSlot = IntStream.range(0, added.size()).filter(m -> hasSlot(columns.get(m))).toArray();
     sketches =
         new SketchSlots(

@@ -100,4 +100,46 @@ class OrdinaryBinaryValuesTest {
       assertThat(events.read(LocalRegistry.framed(2, WIN))).isEqualTo("0.3");
     }
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "double" | -1.0      | type: decimal, scale: 2 | null
+          "double" | -1.5      | type: decimal, scale: 2 | -1.50
+          "float"  | -1.0      | type: integer           | null
+          "string" | "-1.00"   | type: integer           | null
+          "string" | "-1.00"   | type: text              | -1.00
+          "float"  | 123456792 | type: integer           | 123456790
+          {"type":"long","logicalType":"timestamp-micros"} | -1   | type: timestamp | null
+          {"type":"long","logicalType":"timestamp-millis"} | -1   | type: timestamp | null
+          {"type":"long","logicalType":"timestamp-micros"} | 7000 | type: timestamp | 7
+          """)
+  void aNumberIsReadByItsValueOnAnyJava(String type, String value, String field, String expected) {
+    String schema =
+        "{\"type\":\"record\",\"name\":\"E\",\"fields\":[{\"name\":\"v\",\"type\":%s}]}"
+            .formatted(type);
+    Events events =
+        Events.ofNewJob(
+            "format: avro\nschema: |\n" + schema.indent(2),
+            field + ", optional: true, null_if: [-1]");
+
+    assertThat(events.read(Events.avro(schema, "{\"v\":" + value + "}"))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0a00, ''", "0a020a00, ''", "1001, null"})
+  void anEmptyStringValueIsNotNull(String hex, String expected) {
+    String schema =
+        "syntax = \"proto3\"; import \"google/protobuf/wrappers.proto\";"
+            + " message E { google.protobuf.StringValue v = 1; int32 other = 2; }";
+    String settings = "format: protobuf\nschema: |\n" + schema.indent(2);
+    byte[] event = HexFormat.of().parseHex(hex);
+
+    assertThat(Events.ofNewJob(settings, "type: text, optional: true").read(event))
+        .isEqualTo(expected);
+    assertThat(new Events(settings, "v: {type: text, optional: true}").read(event))
+        .isEqualTo("null");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.weir.core.job.Field;
 import dev.weir.query.format.FieldPaths;
 import java.math.BigDecimal;
@@ -113,10 +114,16 @@ final class FieldPathNode {
     }
   }
 
-  /** A float or a double as the JDK writes it: 0.1, and not 0.1000000000000000055. */
+  /**
+   * A float or a double in its shortest digits, such as 0.1. Java 17's own are not always those.
+   */
   static Object decimal(Number binary) {
+    String text =
+        binary instanceof Float single
+            ? NumberOutput.toString(single.floatValue(), true)
+            : NumberOutput.toString(binary.doubleValue(), true);
     return Double.isFinite(binary.doubleValue())
-        ? new BigDecimal(binary.toString())
-        : new RecordReader.Unusable(binary.toString());
+        ? new BigDecimal(text)
+        : new RecordReader.Unusable(text);
   }
 }

@@ -108,7 +108,13 @@ final class ProtobufReader implements RecordReader {
       }
       if (field != null
           && (hasValueIfAbsent(field, parent) || message.values().containsKey(field))) {
-        wanted.getValue().set(valueOf(message, field), into);
+        Object value = valueOf(message, field);
+        // Before format 4 empty text is illegal, and an empty wrapper is null.
+        boolean isNull =
+            parent.isStrict()
+                && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                && "".equals(value);
+        wanted.getValue().set(isNull ? null : value, into);
         String problem = visitInside(field, message.values().get(field), wanted.getValue(), into);
         if (problem != null) {
           return problem;
@@ -179,7 +185,7 @@ final class ProtobufReader implements RecordReader {
     }
     Object first = valueOf(message, type.findFieldByNumber(1));
     if (ProtobufScanner.isWrapper(type)) {
-      return first;
+      return first == null ? "" : first; // The wrapper itself says that its string is present.
     }
     try {
       return Instant.ofEpochSecond(

@@ -254,10 +254,13 @@ final class ProtobufTable {
           entry.type == FieldDescriptor.Type.MESSAGE
               ? judge.scan(in, entry.field.getMessageType(), UNWANTED)
               : ProtobufScanner.scalar(in, entry.field);
-      if (value != null) {
-        entry.member.set(ProtobufReader.valueOf(entry.field, value), into.objects);
+      Object read = value == null ? null : ProtobufReader.valueOf(entry.field, value);
+      // What an empty wrapper means depends on the job's format.
+      boolean accepts = read != null && !read.equals("");
+      if (accepts) {
+        entry.member.set(read, into.objects);
       }
-      return value != null;
+      return accepts;
     } catch (IOException malformed) {
       return false;
     }

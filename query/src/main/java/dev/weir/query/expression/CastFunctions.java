@@ -1,5 +1,6 @@
 package dev.weir.query.expression;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -108,10 +109,10 @@ public final class CastFunctions {
     return number.setScale(Math.toIntExact(scale), RoundingMode.HALF_UP).toPlainString();
   }
 
-  /** Calcite writes zero as 0E0. */
+  /** Calcite writes zero as 0E0, and the JDK's digits depend on its version. */
   @Strict
   public static String doubleText(double number) {
-    return Double.toString(number);
+    return NumberOutput.toString(number, true);
   }
 
   /** A time of day on 1 January 1970. Calcite would ask for today's date. */

@@ -3,6 +3,7 @@ package dev.weir.query.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.EpochUnit;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import java.math.BigDecimal;
@@ -77,8 +78,28 @@ public final class FieldValues {
     if (value.equals("") && !takesAnyText && !field.reading().strict()) {
       return true;
     }
-    String text = field.reading().nullIf().isEmpty() ? null : textOf(field, value);
-    return text != null && field.reading().nullIf().contains(text);
+    for (int i = 0; i < field.reading().nullIf().size(); i++) {
+      if (isSame(field, value, field.reading().nullIf().get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Outside text, numbers are compared by value. A time may have been written in any unit. */
+  private static boolean isSame(Field field, Object value, String listed) {
+    BigDecimal wanted = field.isText() ? null : numberOf(listed, false);
+    if (wanted == null) {
+      return listed.equals(textOf(field, value));
+    } else if (value instanceof Instant time) {
+      BigDecimal nanos =
+          BigDecimal.valueOf(time.getEpochSecond(), -9).add(BigDecimal.valueOf(time.getNano()));
+      return Arrays.stream(EpochUnit.values())
+          .anyMatch(
+              unit -> wanted.multiply(BigDecimal.valueOf(unit.nanos())).compareTo(nanos) == 0);
+    }
+    BigDecimal number = numberOf(value, false);
+    return number != null && number.compareTo(wanted) == 0;
   }
 
   private static String textOf(Field field, Object value) {

@@ -53,10 +53,21 @@ final class ConditionTranslator {
   Condition of(Expression clause, Condition reached) {
     List<Condition> parts = new ArrayList<>();
     List<Expression> computed = new ArrayList<>();
-    conjuncts(clause)
-        .forEach(part -> plain(part, false).ifPresentOrElse(parts::add, () -> computed.add(part)));
+    BranchNeeds branches = new BranchNeeds(scope);
+    for (Expression part : conjuncts(clause).toList()) {
+      plain(part, false)
+          .filter(any -> !branches.mayFail(part))
+          .ifPresentOrElse(parts::add, () -> computed.add(part));
+    }
     for (Expression part : computed) {
-      int field = scope.fieldOf(part, all(List.of(reached, all(parts))));
+      Condition needed = all(List.of(reached, all(parts)));
+      Optional<Condition> ofUnion = plain(part, false);
+      if (ofUnion.isPresent()) {
+        branches.add(part, needed);
+        parts.add(ofUnion.get());
+        continue;
+      }
+      int field = scope.fieldOf(part, needed);
       if (scope.field(field).type() != Field.Type.BOOLEAN) {
         throw new SqlException("`" + part + "` is not true or false", "Compare it with something.");
       }

@@ -1,13 +1,17 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Optional;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.operators.arithmetic.Division;
+import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
 
 /**
  * An aggregate's operand as an exact number times a constant. SQL types {@code price / 100} or
@@ -19,7 +23,27 @@ record ExactOperand(Expression value, RationalFactor factor) {
   /** The operand as it is, if it is exact already or no constant can make it so. */
   static ExactOperand of(Expression operand, FieldResolver scope) {
     ExactOperand unchanged = new ExactOperand(operand, RationalFactor.ONE);
-    return scope.isExactNumber(operand) ? unchanged : rewrite(operand, scope).orElse(unchanged);
+    return isExact(operand, scope) ? unchanged : rewrite(operand, scope).orElse(unchanged);
+  }
+
+  private static boolean isExact(Expression expression, FieldResolver scope) {
+    return scope.isExactNumber(expression)
+        && !(scope.schema().rules() == JobFileRules.CURRENT && roundsAQuotient(expression, scope));
+  }
+
+  /** Whether its arithmetic divides by a constant into a decimal, whose type has few digits. */
+  private static boolean roundsAQuotient(Expression wrapped, FieldResolver scope) {
+    Expression expression = SqlParsing.unwrap(wrapped);
+    if (expression instanceof SignedExpression signed) {
+      return roundsAQuotient(signed.getExpression(), scope);
+    } else if (expression instanceof Division quotient) {
+      return SqlParsing.columnsIn(quotient.getRightExpression()).isEmpty()
+          && !scope.isInteger(quotient);
+    }
+    return expression instanceof BinaryExpression pair
+        && List.of("+", "-", "*").contains(pair.getStringExpression())
+        && (roundsAQuotient(pair.getLeftExpression(), scope)
+            || roundsAQuotient(pair.getRightExpression(), scope));
   }
 
   private static Optional<ExactOperand> rewrite(Expression wrapped, FieldResolver scope) {
@@ -29,7 +53,7 @@ record ExactOperand(Expression value, RationalFactor factor) {
       return Optional.of(constant(constant.get()));
     }
     // Integer division is exact, so it is kept here with the remainder that it drops.
-    if (scope.isExactNumber(expression)) {
+    if (isExact(expression, scope) && !isProductOfConstants(expression, scope)) {
       return Optional.of(new ExactOperand(expression, RationalFactor.ONE));
     }
     if (expression instanceof CastExpression cast
@@ -48,6 +72,13 @@ record ExactOperand(Expression value, RationalFactor factor) {
                       .flatMap(right -> left.combine(pair.getStringExpression(), right)));
     }
     return Optional.empty();
+  }
+
+  /** Such as {@code 60.0 * 60}, which must become a factor to serve as a divisor. */
+  private static boolean isProductOfConstants(Expression expression, FieldResolver scope) {
+    return scope.schema().rules() == JobFileRules.CURRENT
+        && expression instanceof Multiplication
+        && SqlParsing.columnsIn(expression).isEmpty();
   }
 
   /** The factor is always positive, so the value is the constant's sign. */

@@ -2,6 +2,7 @@ package dev.weir.query.sql;
 
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
 import dev.weir.query.expression.ExpressionException;
 import dev.weir.query.expression.ScalarExpressionCompiler;
 import dev.weir.query.message.SpellingSuggestions;
@@ -69,6 +70,13 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
     return table.equals(alias) || joins.stream().anyMatch(join -> join.alias().equals(alias));
   }
 
+  /** Passed by all the events of the sources that it reads. */
+  Condition ofItsSources() {
+    return from == null
+        ? Condition.ALWAYS
+        : schema.sources().only(schema.sources().where(from.sources()::contains));
+  }
+
   /** Passed by the events that it reads, and that every inner join finds a row for. */
   Condition matched() {
     return ConditionTranslator.all(
@@ -83,29 +91,37 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
    */
   boolean isColumn(int index) {
     return (from != null && from.columns().containsValue(index))
-        || field(index)
-            .computation()
-            .map(
-                c ->
-                    c.formula() instanceof LookupColumnFormula
-                        || c.formula() instanceof FollowedCellFormula)
-            .orElse(true);
+        || field(index).computation().isEmpty()
+        || isLookedUp(field(index));
+  }
+
+  static boolean isLookedUp(Field field) {
+    return field
+        .computation()
+        .map(FieldComputation::formula)
+        .filter(how -> how instanceof LookupColumnFormula || how instanceof FollowedCellFormula)
+        .isPresent();
   }
 
   /** What the query calls a column. A UNION ALL may have renamed it. */
-  String nameOf(int index) {
-    return Stream.ofNullable(from)
-        .flatMap(relation -> relation.columns().entrySet().stream())
-        .filter(column -> column.getValue() == index)
-        .map(Map.Entry::getKey)
+  String nameOf(int index, Expression written) {
+    String name = SqlParsing.unquote(SqlParsing.unwrap(written).toString());
+    List<String> names =
+        Stream.ofNullable(from)
+            .flatMap(relation -> relation.columns().entrySet().stream())
+            .filter(column -> column.getValue() == index)
+            .map(Map.Entry::getKey)
+            .toList();
+    return names.stream()
+        .filter(each -> name.equals(each) || name.equals(table + "." + each))
         .findFirst()
-        .orElse(field(index).name());
+        .orElse(names.isEmpty() ? field(index).name() : names.get(0));
   }
 
   /** The declared field or joined column that a name refers to, or -1. */
   int find(String written) {
     String name = SqlParsing.unquote(written);
-    int index = declared(name);
+    int index = declared(written);
     for (LookupJoin join : joins) {
       int column = join.columnNamed(name);
       if (column >= 0 && index >= 0) {
@@ -114,16 +130,30 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
             "Say which, as in " + join.alias() + "." + name + ".");
       }
       Condition joined = from == null ? Condition.ALWAYS : from.rows();
-      index = column < 0 ? index : schema.add(join.field(column, joined));
+      index = column < 0 ? index : schema.add(join.field(column, joined, ofItsSources()));
     }
     return index;
   }
 
-  private int declared(String name) {
-    int index = schema.indexOf(name, from);
-    return index < 0 && name.startsWith(table + ".")
-        ? schema.indexOf(name.substring(table.length() + 1), from)
-        : index;
+  /** As in SQL, the first part of a name is a table before it is a nested row. */
+  private int declared(String written) {
+    String name = SqlParsing.unquote(written);
+    int whole = schema.indexOf(name, from);
+    int inTable =
+        name.startsWith(table + ".")
+            ? schema.indexOf(name.substring(table.length() + 1), from)
+            : -1;
+    return inTable < 0 || (whole >= 0 && written.matches(NAME)) ? whole : inTable;
+  }
+
+  /** The tables that have a column of this name, which is not qualified. */
+  List<String> tablesWith(String name) {
+    return Stream.concat(
+            Stream.of(table).filter(own -> schema.indexOf(name, from) >= 0),
+            joins.stream()
+                .filter(join -> join.table().columnNames().contains(name))
+                .map(LookupJoin::alias))
+        .toList();
   }
 
   /** The declared field that an expression names, or empty if it is more than a name. */
@@ -168,8 +198,11 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
    * @param needed passed by the events for which the query uses it
    */
   int fieldOf(Expression expression, Condition needed) {
-    return column(expression)
-        .orElseGet(() -> schema.add(compiled(SqlParsing.unwrap(expression), needed)));
+    int field =
+        column(expression)
+            .orElseGet(() -> schema.add(compiled(SqlParsing.unwrap(expression), needed)));
+    new BranchNeeds(this).add(expression, needed);
+    return field;
   }
 
   /** Whether an expression of one event is an integer, or a decimal that can be added exactly. */
@@ -190,10 +223,14 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
             forCalcite(expression), schema.uniquelyNamed(), schema.rules());
   }
 
-  private String forCalcite(Expression expression) {
+  String forCalcite(Expression expression) {
     return TOKEN
         .matcher(expression.toString())
         .replaceAll(token -> Matcher.quoteReplacement(respell(token)));
+  }
+
+  String forCalcite(int field) {
+    return '"' + schema.uniquelyNamed().get(field).name() + '"';
   }
 
   /** The field that would hold an expression's value. */
@@ -234,8 +271,7 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
       return token.group();
     }
     if (find(name) >= 0 || !name.equals(SqlParsing.unquote(name)) || name.contains(".")) {
-      int field = require(name);
-      return '"' + schema.uniquelyNamed().get(field).name() + '"';
+      return forCalcite(require(name));
     }
     return name.equalsIgnoreCase("STRING") ? "VARCHAR" : name;
   }

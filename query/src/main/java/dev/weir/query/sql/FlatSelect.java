@@ -31,6 +31,9 @@ final class FlatSelect {
   /** Whether its rows are groups by now, and no longer events. */
   boolean aggregated;
 
+  /** Whether a SELECT has been merged, which hides its tables' names from the next. */
+  boolean isSubquery;
+
   FlatSelect(FieldResolver scope, List<SelectItem<?>> items) {
     this.scope = scope;
     this.items = items;

@@ -18,6 +18,7 @@ final class GroupByFields {
   private final List<SelectItem<?>> items;
   private final List<Integer> fields = new ArrayList<>();
   private final Map<Integer, String> names = new HashMap<>();
+  private final Map<Integer, String> groupedAs = new HashMap<>();
 
   GroupByFields(FieldResolver scope, Condition where, List<SelectItem<?>> items) {
     this.scope = scope;
@@ -40,6 +41,7 @@ final class GroupByFields {
 
   void groupBy(Expression expression) {
     int field = scope.fieldOf(expression, where);
+    groupedAs.putIfAbsent(field, scope.nameOf(field, expression));
     if (!fields.contains(field)) {
       fields.add(field);
     }
@@ -58,7 +60,7 @@ final class GroupByFields {
       fields.add(field);
     }
     boolean keepsName = item.getAlias() == null && scope.isColumn(field);
-    String name = keepsName ? scope.nameOf(field) : nameOf(item, position);
+    String name = keepsName ? scope.nameOf(field, item.getExpression()) : nameOf(item, position);
     if (names.put(field, name) != null) {
       throw new SqlException("`" + item.getExpression() + "` is selected twice", "Remove one.");
     }
@@ -87,8 +89,8 @@ final class GroupByFields {
       String name = names.get(field);
       if (name == null) {
         name =
-            scope.isColumn(field) && !names.containsValue(scope.nameOf(field))
-                ? scope.nameOf(field)
+            scope.isColumn(field) && !names.containsValue(groupedAs.get(field))
+                ? groupedAs.get(field)
                 : "EXPR$" + unselected++;
       }
       if (!taken.add(name)) {

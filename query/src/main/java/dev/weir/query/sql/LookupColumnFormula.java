@@ -28,10 +28,7 @@ record LookupColumnFormula(int rowField, Field column, PackedColumn values, bool
     Condition all = where;
     for (int index : groupBy) {
       Field field = scope.field(index);
-      if (field.isText()
-          && !field.optional()
-          && field.computation().isPresent()
-          && scope.isColumn(index)) {
+      if (field.isText() && !field.optional() && FieldResolver.isLookedUp(field)) {
         all = ConditionTranslator.all(List.of(all, new Condition.TextIn(index, List.of(""), true)));
       }
     }
@@ -62,7 +59,9 @@ record LookupColumnFormula(int rowField, Field column, PackedColumn values, bool
    * The computed field that holds it. After an inner join it is not optional, so it can be part of
    * a stratum. Its limits are those of the values that the table has.
    */
-  Field asField() {
+  Field asField(Condition ofItsSources) {
+    Condition needed =
+        ConditionTranslator.all(List.of(ofItsSources, new Condition.Present(rowField, false)));
     LongSummaryStatistics range =
         values.cells().stream()
             .filter(Long.class::isInstance)
@@ -78,7 +77,7 @@ record LookupColumnFormula(int rowField, Field column, PackedColumn values, bool
         hasRange ? Math.max(1, range.getMax()) : column.max(),
         column.values(),
         outer || column.optional(),
-        Optional.of(new FieldComputation(this, new Condition.Present(rowField, false))),
+        Optional.of(new FieldComputation(this, needed)),
         column.reading());
   }
 }

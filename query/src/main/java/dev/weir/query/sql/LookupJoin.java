@@ -30,13 +30,15 @@ import net.sf.jsqlparser.statement.select.Join;
  * @param alias the name that may be put before one of the table's columns
  * @param rowField the computed field that holds the number of the row
  * @param outer true of a LEFT JOIN
+ * @param keys what its ON compares with the table's columns
  */
-record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) {
+record LookupJoin(
+    LookupTable table, String alias, int rowField, boolean outer, List<Expression> keys) {
 
   private static final Pattern KEYWORDS = Pattern.compile("(INNER |LEFT (OUTER )?)?JOIN ");
 
   /** Until {@link #needKeys} is given the query's WHERE. */
-  private static final Condition NOT_YET_NEEDED = new Condition.Any(List.of());
+  private static final Condition NOT_YET_NEEDED = Condition.NEVER;
 
   /** A scope that also has the columns of a query's joins, which are null if it has none. */
   static FieldResolver joinAll(FieldResolver events, List<Join> joins) {
@@ -77,6 +79,10 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
         FieldFormula probe = row.computation().orElseThrow().formula();
         scope.schema().add(row.computedBy(new FieldComputation(probe, reached)));
       }
+      List<LookupJoin> earlier = scope.joins().subList(0, scope.joins().indexOf(join));
+      var branches =
+          new BranchNeeds(new FieldResolver(scope.schema(), scope.table(), scope.from(), earlier));
+      join.keys.forEach(key -> branches.add(key, reached));
       known.add(join.rowField);
     }
   }
@@ -94,7 +100,7 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     if (scope.hasTable(alias)) {
       throw new SqlException("two tables are called " + alias, "Rename one with AS.");
     }
-    LookupJoin unbound = new LookupJoin(table, alias, -1, join.isLeft());
+    LookupJoin unbound = new LookupJoin(table, alias, -1, join.isLeft(), new ArrayList<>());
     List<Integer> columns = new ArrayList<>();
     List<Integer> inputs = new ArrayList<>();
     for (Expression part : ConditionTranslator.conjuncts(condition(join, table)).toList()) {
@@ -111,12 +117,12 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
             : LookupJoinProbe.index(ofProbe, table, columns, inputs, scope.schema().fields());
     int mostRows = followed.isPresent() ? Integer.MAX_VALUE : table.rows().size();
     Field row = Field.integer(name, 0, mostRows).asOptional();
-    Condition needed = followed.isPresent() ? NOT_YET_NEEDED : Condition.ALWAYS;
+    Condition needed = followed.isPresent() ? NOT_YET_NEEDED : scope.ofItsSources();
     int rowField = scope.schema().add(row.computedBy(new FieldComputation(formula, needed)));
     LookupTable joined =
         new LookupTable(
             table.name(), table.columns(), table.rows(), followed.map(FollowedRowProbe::table));
-    return new LookupJoin(joined, alias, rowField, join.isLeft());
+    return new LookupJoin(joined, alias, rowField, join.isLeft(), List.copyOf(unbound.keys));
   }
 
   /** Its key is in the order of the columns, so that joins which differ only in that share rows. */
@@ -173,6 +179,7 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
         requireComparable(scope.field(input), table.columns().get(Math.max(left, right)));
         columns.add(Math.max(left, right));
         inputs.add(input);
+        keys.add(other);
         return;
       }
     }
@@ -208,13 +215,13 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
    *
    * @param joined the events that reach this join, such as those of one branch of a UNION ALL
    */
-  Field field(int column, Condition joined) {
+  Field field(int column, Condition joined, Condition ofItsSources) {
     if (table.followed().isPresent()) {
       return FollowedCellFormula.field(table.followed().get(), rowField, column, outer, joined);
     }
     return new LookupColumnFormula(
             rowField, table.columns().get(column), new PackedColumn(table.valuesOf(column)), outer)
-        .asField();
+        .asField(ofItsSources);
   }
 
   /** What an event must pass to stay in the query. */

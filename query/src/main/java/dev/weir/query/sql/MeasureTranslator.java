@@ -3,6 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.job.RationalFactor;
@@ -175,7 +176,10 @@ final class MeasureTranslator {
     Field summed = scope.field(field);
     checkSummable(summed);
     Optional<Fraction> counted = asCount(field, filter, unit);
-    if (counted.isPresent()) {
+    // A count is 0 where a sum of no values is null.
+    boolean mayBeNull =
+        function.equals("SUM") && clause != null && scope.schema().rules() == JobFileRules.CURRENT;
+    if (counted.isPresent() && !mayBeNull) {
       return function.equals("SUM")
           ? counted.get()
           : counted.get().over(Fraction.of(Aggregate.count(filter)));

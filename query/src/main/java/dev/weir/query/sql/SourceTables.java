@@ -93,7 +93,8 @@ public record SourceTables(
   Relation relation(String name) {
     int source = names().indexOf(name);
     Map<String, Integer> columns = byName.get(source);
-    return new Relation(columns, List.of(source), new Sources(sources).only(1L << source));
+    return new Relation(
+        columns, List.of(source), new Sources(sources).only(1L << source), Map.of());
   }
 
   /** The member that a name such as user.id stands for, as Flink reads a nested row; or -1. */
@@ -148,10 +149,9 @@ public record SourceTables(
   }
 
   private SourceTables plus(Field column, SourceChoice choice) {
-    // It has no path of its own, so that says where it comes from, for its meaning across versions.
-    String from = choice.meaning(member -> members.get(member).path().toString()).orElseThrow();
+
     List<Field> more = new ArrayList<>(members);
-    more.add(spanning(column, column).at(List.of(from)));
+    more.add(spanning(column, column).at(List.of(column.name())));
     List<JobSource> wider = new ArrayList<>();
     for (int s = 0; s < sources.size(); s++) {
       List<Value> columns = new ArrayList<>(sources.get(s).columns());

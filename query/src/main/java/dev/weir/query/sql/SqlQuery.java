@@ -41,7 +41,7 @@ public record SqlQuery(
    * @throws SqlException if it is wrong, or asks for something that Weir does not support
    */
   public static SqlQuery parse(String sql, SqlTableSchema schema) {
-    FlatSelect select = new SubqueryFlattener(schema).flatten(SqlParsing.parse(sql));
+    FlatSelect select = new SubqueryFlattener(schema).flatten(SqlParsing.parse(sql), Views.NONE);
     if (schema.rules() != JobFileRules.UP_TO_FORMAT_2) {
       FlinkSyntaxRewriter.refuseSample(sql);
     }

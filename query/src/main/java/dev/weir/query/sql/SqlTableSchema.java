@@ -81,14 +81,14 @@ public final class SqlTableSchema {
   }
 
   /** The field that holds a column of a UNION ALL. */
-  int addChoice(Field column, SourceChoice choice, Condition needed) {
+  int addChoice(Field column, SourceChoice choice) {
     Set<JobSource.Value> picked = Set.copyOf(choice.bySource().values());
     if (picked.size() == 1 && !picked.iterator().next().isConstant()) {
       return picked.iterator().next().field();
     }
     return several
         .memberFor(column, choice)
-        .orElseGet(() -> add(column.computedBy(new FieldComputation(choice, needed))));
+        .orElseGet(() -> add(column.computedBy(new FieldComputation(choice, Condition.NEVER))));
   }
 
   /** Whether SQL gives a name a meaning of its own, so that no field can have it. */

@@ -3,6 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.schema.Column;
@@ -12,6 +13,8 @@ import net.sf.jsqlparser.statement.select.SelectItem;
 /** The columns that a SELECT can read from its FROM clause, and what each of them stands for. */
 final class SubqueryColumns {
 
+  private static final Pattern QUALIFIER = Pattern.compile("^(\"[^\"]*\"|`[^`]*`|[^.\"`]*)\\.");
+
   private final FieldResolver scope;
   private final List<SelectItem<?>> items;
   private final String alias;
@@ -20,12 +23,14 @@ final class SubqueryColumns {
   private final boolean passesAll;
 
   private final boolean addsWindow;
+  private final boolean isSubquery;
 
   SubqueryColumns(FlatSelect from, String alias, boolean addsWindow) {
     scope = from.scope;
     items = from.items;
     passesAll = items.stream().anyMatch(item -> item.getExpression() instanceof AllColumns);
     this.alias = alias;
+    isSubquery = from.isSubquery;
     this.addsWindow = addsWindow;
   }
 
@@ -35,7 +40,12 @@ final class SubqueryColumns {
       if (!all.toString().endsWith("*")) {
         throw new SqlException("`" + all + "` is not Flink's syntax", "List the columns.");
       }
-      return items;
+      if (isSubquery || scope.joins().isEmpty()) {
+        return items;
+      }
+      return items.stream()
+          .<SelectItem<?>>map(each -> each.getExpression() instanceof AllColumns ? item : each)
+          .toList();
     }
     Expression expanded = expand(item.getExpression());
     if (item.getAlias() == null && SqlParsing.unwrap(item.getExpression()) instanceof Column name) {
@@ -64,10 +74,7 @@ final class SubqueryColumns {
     if (own.isPresent()) {
       return own.get().getExpression();
     }
-    Column passed =
-        scope.hasTable(alias) || name.equals(SqlParsing.unquote(column.toString()))
-            ? column
-            : new Column(column.getColumnName());
+    Column passed = isSubquery ? throughStar(column) : column;
     if ((passesAll && scope.find(passed.toString()) >= 0)
         || (addsWindow && WindowCall.isEdge(column))) {
       return passed;
@@ -79,6 +86,33 @@ final class SubqueryColumns {
           "the subquery has no column " + name, SpellingSuggestions.hint(name, names));
     }
     return aliased.orElse(passed);
+  }
+
+  /** What a column that a subquery's star passes on is called among that subquery's own tables. */
+  private Column throughStar(Column column) {
+    String name = unqualified(column);
+    String written =
+        name.equals(SqlParsing.unquote(column.toString()))
+            ? column.toString()
+            : QUALIFIER.matcher(column.toString()).replaceFirst("");
+    List<String> owners = scope.tablesWith(name);
+    List<String> starred = owners.stream().filter(this::passesAllOf).toList();
+    boolean isUnclear =
+        owners.size() > 1
+            || (name.contains(".") && scope.hasTable(name.substring(0, name.indexOf('.'))));
+    if (isUnclear && starred.size() == 1 && !starred.get(0).isEmpty()) {
+      written = '"' + starred.get(0) + "\"." + written;
+    }
+    if (written.equals(column.toString())) {
+      return column;
+    }
+    return written.contains(".") ? (Column) SqlParsing.expression(written) : new Column(written);
+  }
+
+  private boolean passesAllOf(String table) {
+    return items.stream()
+        .map(item -> SqlParsing.unquote(item.toString()))
+        .anyMatch(List.of("*", table + ".*")::contains);
   }
 
   /** The selected expression that a term gives by its name, if it is one. */

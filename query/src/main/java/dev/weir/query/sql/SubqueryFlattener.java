@@ -1,10 +1,7 @@
 package dev.weir.query.sql;
 
-import dev.weir.core.job.JobFileRules;
 import java.math.BigDecimal;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -23,7 +20,6 @@ import net.sf.jsqlparser.statement.select.PlainSelect;
 import net.sf.jsqlparser.statement.select.SelectItem;
 import net.sf.jsqlparser.statement.select.SetOperationList;
 import net.sf.jsqlparser.statement.select.TableFunction;
-import net.sf.jsqlparser.statement.select.WithItem;
 
 /**
  * Merges a chain of subqueries and WITH views into one {@link FlatSelect}, by putting each column's
@@ -33,22 +29,14 @@ import net.sf.jsqlparser.statement.select.WithItem;
 final class SubqueryFlattener {
 
   private final SqlTableSchema schema;
-  private final Map<String, ParenthesedSelect> views = new LinkedHashMap<>();
 
   SubqueryFlattener(SqlTableSchema schema) {
     this.schema = schema;
   }
 
-  FlatSelect flatten(PlainSelect select) {
+  FlatSelect flatten(PlainSelect select, Views outer) {
     refuseOtherClauses(select);
-    for (WithItem<?> view : orEmpty(select.getWithItemsList())) {
-      if (view.getWithItemList() != null
-          || !(view.getParenthesedStatement() instanceof ParenthesedSelect body)) {
-        throw new SqlException(
-            "a view is a name and a SELECT", "Name its columns with AS, inside the SELECT.");
-      }
-      views.put(SqlParsing.unquote(view.getAliasName()), body);
-    }
+    Views views = outer.plus(orEmpty(select.getWithItemsList()), schema.rules());
     FromItem from = select.getFromItem();
     Function window = windowIn(from);
     List<Expression> arguments = window == null ? List.of() : WindowCall.tableArguments(window);
@@ -56,7 +44,7 @@ final class SubqueryFlattener {
     String name = nameOf(source);
     String alias = from == null || from.getAlias() == null ? name : aliasOf(from);
 
-    FlatSelect flat = rowsOf(source, alias, orEmpty(select.getJoins()));
+    FlatSelect flat = rowsOf(source, alias, orEmpty(select.getJoins()), views);
     SubqueryColumns inner = new SubqueryColumns(flat, alias, window != null);
     if (window != null) {
       List<Expression> rest = arguments.stream().skip(1).map(inner::expand).toList();
@@ -96,17 +84,13 @@ final class SubqueryFlattener {
     return SqlParsing.unquote(from.getAlias().getName());
   }
 
-  private FlatSelect rowsOf(Object source, String alias, List<Join> joins) {
-    List<String> names = List.copyOf(views.keySet());
-    int view = names.indexOf(nameOf(source));
-    if (schema.rules() != JobFileRules.UP_TO_FORMAT_2
-        && view >= 0
-        && view < names.indexOf(schema.topic())) {
-      views.remove(schema.topic()); // A view does not see a later one, and so reads the topic.
-    }
-    // A view is used once at most, and removing it keeps it from referring to itself.
-    ParenthesedSelect subquery =
-        source instanceof ParenthesedSelect own ? own : views.remove(nameOf(source));
+  private FlatSelect rowsOf(Object source, String alias, List<Join> joins, Views views) {
+    joins.forEach(join -> views.refuseJoined(nameOf(join.getFromItem()), schema.rules()));
+    Views.View view =
+        source instanceof ParenthesedSelect own
+            ? new Views.View(own, views)
+            : views.find(nameOf(source), schema).orElse(null);
+    ParenthesedSelect subquery = view == null ? null : view.body();
     if (subquery == null && schema.sourceNames().contains(nameOf(source))) {
       FieldResolver scope = LookupJoin.joinAll(schema.scopeOf(nameOf(source), alias), joins);
       return new FlatSelect(scope, List.of(new SelectItem<>(new AllColumns())));
@@ -122,7 +106,7 @@ final class SubqueryFlattener {
           "Write FROM \"" + schema.topic() + "\".");
     }
     if (subquery.getSelect() instanceof SetOperationList union && schema.sources().areSeveral()) {
-      return UnionAll.of(schema, branchesOf(union, subquery), alias, joins);
+      return UnionAll.of(schema, branchesOf(union, subquery, view.scope()), alias, joins);
     }
     if (!joins.isEmpty()) {
       throw new SqlException(
@@ -135,10 +119,11 @@ final class SubqueryFlattener {
         || !subquery.toString().equals("(" + select + ")" + written)) {
       throw SqlParsing.notOneSelect();
     }
-    return flatten(select);
+    return flatten(select, view.scope());
   }
 
-  private List<FlatSelect> branchesOf(SetOperationList union, ParenthesedSelect within) {
+  private List<FlatSelect> branchesOf(
+      SetOperationList union, ParenthesedSelect within, Views views) {
     String alias = within.getAlias() == null ? "" : within.getAlias().toString();
     String plain =
         union.getSelects().stream()
@@ -153,8 +138,8 @@ final class SubqueryFlattener {
         .map(
             branch ->
                 branch instanceof PlainSelect select
-                    ? flatten(select)
-                    : rowsOf(branch, "", List.of()))
+                    ? flatten(select, views)
+                    : rowsOf(branch, "", List.of(), views))
         .toList();
   }
 
@@ -221,6 +206,7 @@ final class SubqueryFlattener {
     }
     flat.limit = limitOf(select).or(() -> flat.limit);
     flat.items = items;
+    flat.isSubquery = true;
     flat.aggregated |= aggregates(select);
   }
 

@@ -3,10 +3,12 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.JobSource.Value;
 import dev.weir.core.job.SourceChoice;
 import dev.weir.core.job.Sources;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +37,13 @@ final class UnionAll {
   }
 
   /** What a branch gives to a column. The field describes it, and is null for SQL's NULL. */
-  private record Given(Field field, Value value) {}
+  private record Given(Field field, Value value, Expression expression) {}
 
   private final SqlTableSchema schema;
   private final List<Branch> branches;
   private final List<Integer> sources;
   private final Condition rows;
+  private final Map<Integer, List<Relation.Origin>> origins = new HashMap<>();
 
   private UnionAll(SqlTableSchema schema, List<FlatSelect> selects) {
     this.schema = schema;
@@ -115,7 +118,8 @@ final class UnionAll {
         throw new SqlException("two columns are called " + name, "Rename one with AS.");
       }
     }
-    var scope = new FieldResolver(schema, alias, new Relation(columns, sources, rows), List.of());
+    var scope =
+        new FieldResolver(schema, alias, new Relation(columns, sources, rows, origins), List.of());
     return new FlatSelect(LookupJoin.joinAll(scope, joins), items);
   }
 
@@ -132,12 +136,17 @@ final class UnionAll {
     int scale = given.stream().mapToInt(g -> g.field == null ? 0 : g.field.scale()).max().orElse(0);
     Field column = null;
     Map<Integer, Value> bySource = new TreeMap<>();
+    List<Relation.Origin> computed = new ArrayList<>();
     for (int i = 0; i < given.size(); i++) {
       Branch branch = branches.get(i);
       Given one = given.get(i);
       if (one.field != null && one.field.isNumeric() && one.field.scale() < scale) {
         String cast = "CAST(%s AS DECIMAL(18, %d))".formatted(branch.at(position), scale);
         one = given(branch, SqlParsing.expression(cast));
+      }
+      if (!one.value.isConstant() && one.field.computation().isPresent()) {
+        computed.add(
+            new Relation.Origin(branch.scope, one.expression, one.value.field(), branch.rows));
       }
       column = one.field == null ? column : joined(name, column, one.field);
       for (int source : branch.scope.from().sources()) {
@@ -148,7 +157,9 @@ final class UnionAll {
       throw new SqlException(name + " is NULL in every SELECT", "Remove it.");
     }
     column = bySource.containsValue(Value.always(null)) ? column.asOptional() : column;
-    return schema.addChoice(column.named(name), new SourceChoice(bySource), rows);
+    int field = schema.addChoice(column.named(name), new SourceChoice(bySource));
+    origins.putIfAbsent(field, computed);
+    return field;
   }
 
   private static Field joined(String name, Field sofar, Field next) {
@@ -164,8 +175,15 @@ final class UnionAll {
   private static Given given(Branch branch, Expression expression) {
     Expression bare =
         expression instanceof CastExpression cast ? cast.getLeftExpression() : expression;
-    if (bare instanceof NullValue) {
-      return new Given(null, Value.always(null));
+    boolean givesScale =
+        branch.scope.schema().rules() == JobFileRules.CURRENT
+            && expression instanceof CastExpression typed
+            && typed
+                .getColDataType()
+                .toString()
+                .matches("(?i)(DECIMAL|DEC|NUMERIC) ?\\(\\d+, ?[1-9]\\)");
+    if (bare instanceof NullValue && !givesScale) {
+      return new Given(null, Value.always(null), expression);
     }
     if (!(expression instanceof Column)) {
       Field computed = branch.scope.compiled(expression, branch.rows);
@@ -174,8 +192,8 @@ final class UnionAll {
         return constant(computed, formula, expression);
       }
     }
-    int field = branch.scope.fieldOf(expression, branch.rows);
-    return new Given(branch.scope.field(field), Value.of(field));
+    int field = branch.scope.fieldOf(expression, Condition.NEVER); // Until the query uses it.
+    return new Given(branch.scope.field(field), Value.of(field), expression);
   }
 
   private static Given constant(Field typed, FieldFormula formula, Expression expression) {
@@ -198,6 +216,6 @@ final class UnionAll {
             false,
             Optional.empty(),
             typed.reading());
-    return new Given(field, Value.always(value));
+    return new Given(field, Value.always(value), expression);
   }
 }

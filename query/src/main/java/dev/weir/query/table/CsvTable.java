@@ -5,6 +5,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +52,7 @@ public final class CsvTable {
   }
 
   /** The same from a file as a spreadsheet saves it, or as someone types it. */
-  public static List<List<String>> asSaved(String text, List<Field> columns) {
+  public static List<List<String>> asSaved(String text, List<Field> columns, JobFileRules rules) {
     CsvTable table = find(text, columns);
     List<String> names = table.header.stream().map(CsvTable::plain).toList();
     List<Integer> places =
@@ -68,12 +69,19 @@ public final class CsvTable {
         rows.add(table.select(table.fitted(line), places, rows.size() + 1));
       }
     }
+    boolean isNew = rules == JobFileRules.CURRENT;
+    boolean suggestsPoints =
+        table.separator == ','
+            && !(isNew
+                && table.lines.stream()
+                    .flatMap(List::stream)
+                    .anyMatch(LocalNumbers::needsDecimalComma));
     for (int i = 0; i < columns.size(); i++) {
       if (columns.get(i).isNumeric()) {
-        LocalNumbers.respell(rows, i, columns.get(i), table.separator == ',');
+        LocalNumbers.respell(rows, i, columns.get(i), suggestsPoints);
       } else if (columns.get(i).type() == Field.Type.TIMESTAMP) {
         for (List<String> row : rows) {
-          refuseDayNumber(columns.get(i), row.get(i));
+          refuseDayNumber(columns.get(i), row.get(i), isNew);
         }
       }
     }
@@ -81,8 +89,8 @@ public final class CsvTable {
   }
 
   /** It would be read as some milliseconds after the start of 1970. */
-  private static void refuseDayNumber(Field column, String cell) {
-    if (cell.matches("[3-6]\\d{4}")) {
+  private static void refuseDayNumber(Field column, String cell, boolean orWithTime) {
+    if (cell.matches("[3-6]\\d{4}" + (orWithTime ? "([.,]\\d+)?" : ""))) {
       throw new IllegalArgumentException(
           "in the column %s, '%s' looks like a spreadsheet's number for a day. Format it as in 2027-01-08."
               .formatted(column.name(), cell));

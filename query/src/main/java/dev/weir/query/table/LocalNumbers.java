@@ -30,13 +30,13 @@ enum LocalNumbers {
    * Rewrites a column's numbers plainly, if they all fit one way. Otherwise it leaves them to be
    * judged as they are.
    *
-   * @param hasCommas whether commas part the cells, as they do where a point is a decimal point
+   * @param suggestsPoints whether the rest of the file looks as if a point is a decimal point
    * @throws IllegalArgumentException if they fit both, with different values
    */
-  static void respell(List<List<String>> rows, int index, Field column, boolean hasCommas) {
+  static void respell(List<List<String>> rows, int index, Field column, boolean suggestsPoints) {
     List<String> cells =
         rows.stream().map(row -> row.get(index)).filter(cell -> !cell.isEmpty()).toList();
-    boolean isPlain = hasCommas && cells.stream().noneMatch(cell -> cell.contains(","));
+    boolean isPlain = suggestsPoints && cells.stream().noneMatch(cell -> cell.contains(","));
     List<LocalNumbers> ways =
         (isPlain ? Stream.of(POINT) : Stream.of(values()))
             .filter(way -> cells.stream().allMatch(cell -> way.fits(cell, column)))
@@ -51,6 +51,13 @@ enum LocalNumbers {
     if (!ways.isEmpty()) {
       rows.forEach(row -> row.set(index, ways.get(0).plainly(row.get(index))));
     }
+  }
+
+  /** Whether a cell is a number only where the comma is the decimal sign. */
+  static boolean needsDecimalComma(String cell) {
+    return cell.length() < 40
+        && COMMA.shape.matcher(cell).matches()
+        && !POINT.shape.matcher(cell).matches();
   }
 
   private boolean fits(String cell, Field column) {

@@ -23,8 +23,8 @@ public final class TableReadyGate implements DecodeGate {
   }
 
   @Override
-  public boolean passes(EventBatch batch, long windowMs) {
-    return readiness(windowMs) == Readiness.READY && other.passes(batch, windowMs);
+  public boolean passes(int source, EventBatch batch, long windowMs) {
+    return readiness(windowMs) == Readiness.READY && other.passes(source, batch, windowMs);
   }
 
   @Override

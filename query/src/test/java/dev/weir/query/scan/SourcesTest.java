@@ -112,7 +112,7 @@ class SourcesTest {
     }
   }
 
-  private static Written keyed(String key, String json) {
+  static Written keyed(String key, String json) {
     return new Keyed(key, json);
   }
 
@@ -526,7 +526,7 @@ class SourcesTest {
     return numbered(JobFile.parse(SOURCES + queries(sql)));
   }
 
-  private static Job numbered(Job job) {
+  static Job numbered(Job job) {
     return job.numberedBy(
         new Sources.Numbering() {
           @Override
@@ -542,7 +542,7 @@ class SourcesTest {
   }
 
   /** A source whose keep probability is 0 is never heard of. */
-  private Result window(Job job, List<List<Written>> bySource, double... keeps) {
+  Result window(Job job, List<List<Written>> bySource, double... keeps) {
     CompiledJob compiled = new CompiledJob(job);
     var setup =
         new BatchScanner.Setup(compiled, Decoders.of(job), random.nextLong(), 1, (p, o, why) -> {});

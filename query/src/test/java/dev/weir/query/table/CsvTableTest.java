@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,21 +24,20 @@ class CsvTableTest {
         "Budgets for May\n\nbudget\tcampaign_id\t\n1234.5\tc1\n\tc2\t\t\n"
       })
   void aFileAsASpreadsheetSavesItGivesTheSameTableAsACleanOne(String text) {
-    assertThat(CsvTable.asSaved(text, COLUMNS))
-        .containsExactly(List.of("c1", "1234.5"), List.of("c2", ""));
+    assertThat(asSaved(text, COLUMNS)).containsExactly(List.of("c1", "1234.5"), List.of("c2", ""));
   }
 
   @Test
   void aNumberWithTwoMeaningsIsRefusedUnlessItsColumnSettlesIt() {
-    assertThatThrownBy(() -> CsvTable.asSaved("campaign_id;budget\nc1;1.250", COLUMNS))
+    assertThatThrownBy(() -> asSaved("campaign_id;budget\nc1;1.250", COLUMNS))
         .hasMessageContaining("'1.250' may be 1.250 or 1250");
-    assertThat(CsvTable.asSaved("campaign_id;budget\nc1;1.250\nc2;0,5", COLUMNS))
+    assertThat(asSaved("campaign_id;budget\nc1;1.250\nc2;0,5", COLUMNS))
         .containsExactly(List.of("c1", "1250"), List.of("c2", "0.5"));
   }
 
   @Test
   void aSpreadsheetsNumberForADayIsNotTakenForMilliseconds() {
-    assertThatThrownBy(() -> CsvTable.asSaved("since\n46395", List.of(Field.timestamp("since"))))
+    assertThatThrownBy(() -> asSaved("since\n46395", List.of(Field.timestamp("since"))))
         .hasMessageContaining("number for a day");
   }
 
@@ -45,5 +45,31 @@ class CsvTableTest {
   void aStoredTableKeepsItsSpaces() {
     assertThat(CsvTable.literally("campaign_id,budget\nc1 ,1", COLUMNS))
         .containsExactly(List.of("c1 ", "1"));
+  }
+
+  @Test
+  void oneColumnsDecimalCommasMakeAnothersPointsDoubtful() {
+    List<Field> columns = List.of(Field.integer("fee", 0, 99_999), COLUMNS.get(1));
+    assertThatThrownBy(() -> asSaved("fee,budget\n12.000,\"0,25\"\n750,\"1.234,50\"", columns))
+        .hasMessageContaining("'12.000' may be 12.000 or 12000");
+    assertThat(asSaved("fee,budget\n12.000,0.25", columns))
+        .containsExactly(List.of("12.000", "0.25"));
+  }
+
+  @Test
+  void decimalCommasInAColumnThatIsNotReadMakeAPointDoubtful() {
+    assertThatThrownBy(() -> asSaved("campaign_id,budget,rate\nc1,12.000,\"0,25\"", COLUMNS))
+        .hasMessageContaining("'12.000' may be 12.000 or 12000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"46085.5", "\"46085,25\""})
+  void norIsADayWithItsTimeTakenForMilliseconds(String cell) {
+    assertThatThrownBy(() -> asSaved("since\n" + cell, List.of(Field.timestamp("since"))))
+        .hasMessageContaining("number for a day");
+  }
+
+  private static List<List<String>> asSaved(String text, List<Field> columns) {
+    return CsvTable.asSaved(text, columns, JobFileRules.CURRENT);
   }
 }

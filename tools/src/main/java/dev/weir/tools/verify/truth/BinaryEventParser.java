@@ -1,5 +1,6 @@
 package dev.weir.tools.verify.truth;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -227,7 +228,10 @@ final class BinaryEventParser {
   private static Object ofNumber(Object value) {
     if (value instanceof Float || value instanceof Double) {
       return Double.isFinite(((Number) value).doubleValue())
-          ? new BigDecimal(value.toString())
+          ? new BigDecimal(
+              value instanceof Float single
+                  ? NumberOutput.toString(single.floatValue(), true)
+                  : NumberOutput.toString((double) value, true))
           : List.of();
     }
     return value instanceof Integer whole ? (Object) whole.longValue() : value;
@@ -258,7 +262,7 @@ final class BinaryEventParser {
       }
     }
     if (type.matches("google\\.protobuf\\.(?!List)\\w+Value")) {
-      members.put(ITSELF, members.get("value"));
+      members.put(ITSELF, fillsIn && members.get("value") == null ? "" : members.get("value"));
     }
     return members;
   }

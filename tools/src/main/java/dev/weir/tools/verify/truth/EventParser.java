@@ -99,7 +99,8 @@ public final class EventParser {
       formulas[field] = job.fields().get(field).computation().orElseThrow().formula();
     }
     job.queries()
-        .forEach(query -> readByQuery.put(query.name(), SqlEvaluator.fieldsRead(job, query)));
+        .forEach(
+            query -> readByQuery.put(query.name(), SqlEvaluator.fieldsRead(job, query, number)));
     for (int slot : job.slotFields()) {
       slots.put(slot, EventTimeSlotFormula.of(job.fields().get(slot)).orElseThrow().timeField());
     }
@@ -171,7 +172,7 @@ public final class EventParser {
     SqlEvaluator.compute(job, members, formulas, fields, bad);
     if (fromKey != null) {
       for (int field : keyFields) {
-        fields[field] = fromKey[field];
+        fields[field] = fromKey[field] == null ? fields[field] : fromKey[field];
       }
     }
     setSlots.accept(fields);
@@ -213,7 +214,7 @@ public final class EventParser {
   }
 
   private Object[] stratumOfKey(byte[] key) {
-    Object[] own = source.keyGivesAll(keyFields) ? ofSource.readKey(key) : null;
+    Object[] own = ofSource.readKey(key);
     return own == null ? null : columns(keyFields, own);
   }
 
@@ -250,7 +251,11 @@ public final class EventParser {
 
   private ParsedEvent invalid(Query query, Object[] fromKey) {
     boolean lacksTime = query.isInEventTime() && !job.rules().isBeforeFormat4();
-    return fromKey == null || !job.keyGivesStratum() || lacksTime
+    return fromKey == null
+            || !job.keyGivesStratum()
+            || lacksTime
+            || keyFields.stream()
+                .anyMatch(f -> fromKey[f] == null && readByQuery.get(query.name()).get(f))
         ? ParsedEvent.NOTHING
         : new ParsedEvent(Arrays.asList(fromKey), false);
   }

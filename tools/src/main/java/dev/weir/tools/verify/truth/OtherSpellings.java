@@ -4,11 +4,13 @@ import dev.weir.core.job.Field;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Respells a value that has one meaning, so that {@link LegalValues} can judge it. */
 final class OtherSpellings {
@@ -24,6 +26,9 @@ final class OtherSpellings {
 
   /** The value as it is if it has no plainer spelling, or null if it stands for null. */
   static Object plain(Field field, Object value) {
+    if (value instanceof Instant time && isListed(field, time)) {
+      return null;
+    }
     if (field.reading().strict()
         || !(value instanceof String || value instanceof Number)
         || (value instanceof Long && field.isNumeric() && field.reading().isLiteral())) {
@@ -41,7 +46,8 @@ final class OtherSpellings {
     }
     try {
       if (text.length() <= LONGEST_NUMBER && NUMBER.matcher(text).matches()) {
-        return ofNumber(field, new BigDecimal(text));
+        BigDecimal exact = new BigDecimal(text);
+        return isListed(field, exact) ? null : ofNumber(field, exact);
       }
       if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
         return Boolean.valueOf(text);
@@ -50,6 +56,20 @@ final class OtherSpellings {
     } catch (ArithmeticException | DateTimeException noSuchValue) {
       return value;
     }
+  }
+
+  private static boolean isListed(Field field, BigDecimal number) {
+    return field.reading().nullIf().stream()
+        .filter(NUMBER.asMatchPredicate())
+        .anyMatch(each -> new BigDecimal(each).compareTo(number) == 0);
+  }
+
+  private static boolean isListed(Field field, Instant time) {
+    BigDecimal seconds =
+        BigDecimal.valueOf(time.getNano(), 9).add(new BigDecimal(time.getEpochSecond()));
+    return !field.isText()
+        && IntStream.of(0, 3, 6, 9)
+            .anyMatch(digits -> isListed(field, seconds.movePointRight(digits)));
   }
 
   private static Object ofNumber(Field field, BigDecimal number) {

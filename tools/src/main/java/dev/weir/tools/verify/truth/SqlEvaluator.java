@@ -8,8 +8,10 @@ import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Sources;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** What a job's conditions and aggregates mean for one event, worked out afresh from their data. */
 final class SqlEvaluator {
@@ -37,11 +39,11 @@ final class SqlEvaluator {
     }
   }
 
-  /** The fields whose being bad can make an event invalid for a query. */
-  static BitSet fieldsRead(Job job, Query query) {
+  /** The fields whose being bad can make a source's event invalid for a query. */
+  static BitSet fieldsRead(Job job, Query query, int source) {
     BitSet read = new BitSet();
     query.groupBy().forEach(read::set);
-    query.where().fields().forEach(read::set);
+    testedIn(job, query.where(), source).ifPresent(read::or);
     for (Aggregate aggregate : query.measures().stream().flatMap(Measure::aggregates).toList()) {
       aggregate.filter().fields().forEach(read::set);
       if (aggregate.field() != Aggregate.COUNT) {
@@ -51,14 +53,38 @@ final class SqlEvaluator {
     for (int field = job.fields().size() - 1; field >= 0; field--) {
       FieldComputation how = job.fields().get(field).computation().orElse(null);
       if (job.rules().isBeforeFormat4()
-          || (how != null && how.neededByQuery().containsKey(query.name()))) {
+          || (how != null
+              && how.neededByQuery().containsKey(query.name())
+              && testedIn(job, how.neededBy(query.name()), source).isPresent())) {
         read.set(field);
       }
       if (how != null && read.get(field)) {
-        how.formula().inputs().forEach(read::set);
+        how.formula().inputsIn(source).forEach(read::set);
       }
     }
     return read;
+  }
+
+  /**
+   * The fields that a condition tests in a source's events, or empty if it is for other sources.
+   */
+  private static Optional<BitSet> testedIn(Job job, Condition condition, int source) {
+    BitSet tested = new BitSet();
+    if (!job.sources().areSeveral() || condition instanceof Condition.Leaf) {
+      condition.fields().forEach(tested::set);
+      boolean isForOthers =
+          job.sources().areSeveral()
+              && tested.get(Sources.FIELD)
+              && !holds(condition, List.of((long) source));
+      return isForOthers ? Optional.empty() : Optional.of(tested);
+    }
+    List<Condition> parts =
+        condition instanceof Condition.All all ? all.parts() : ((Condition.Any) condition).parts();
+    List<BitSet> live =
+        parts.stream().flatMap(part -> testedIn(job, part, source).stream()).toList();
+    live.forEach(tested::or);
+    int wanted = condition instanceof Condition.All ? parts.size() : 1;
+    return live.size() < wanted ? Optional.empty() : Optional.of(tested);
   }
 
   /** Whether a query needs the value of a field that it reads, in this event. */

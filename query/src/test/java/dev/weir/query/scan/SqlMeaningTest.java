@@ -1,0 +1,230 @@
+package dev.weir.query.scan;
+
+import static dev.weir.query.scan.SmallJobs.bill;
+import static dev.weir.query.scan.SmallJobs.job;
+import static dev.weir.query.scan.SmallJobs.result;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.SetupException;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Names have SQL's scopes, and one source changes nothing about another's events. */
+class SqlMeaningTest {
+  private static final String FIELDS =
+      "{g: {type: text}, cost: {type: integer, min: 0, max: 999}, views: {type: integer, min: 0, max: 9},"
+          + " status: {type: text}, region: {type: text, optional: true},"
+          + " offer: {type: integer, min: 0, max: 999, path: bid.cost}}";
+  private static final String TWO =
+      """
+      sources:
+        wins: {topic: w, fields: %1$s}
+        fees: {topic: f, fields: %1$s}
+      tables:
+        owners: {columns: {id: {type: text}, status: {type: text}}, rows: [[a, own], [paid, yes]]}"""
+          .formatted(FIELDS);
+  private static final String WINS =
+      "{'g':'a','cost':10,'views':0,'status':'paid','region':'eu','bid':{'cost':25}}"
+          + " {'g':'a','cost':100,'views':2,'status':'void','bid':{'cost':50}}";
+  private static final String FEES = "{'g':'a','cost':1}";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT r, SUM(cost) FROM (SELECT COALESCE(region, '') AS r, cost FROM wins UNION ALL SELECT COALESCE(region, ''), cost FROM fees) GROUP BY W, r | =101 eu=10
+          WITH fees AS (SELECT g, cost FROM fees), wins AS (SELECT g, cost FROM wins WHERE cost > 10) SELECT g, SUM(cost) FROM (SELECT * FROM fees UNION ALL SELECT * FROM wins) GROUP BY W, g | a=101
+          WITH a AS (SELECT g, cost FROM fees), fees AS (SELECT g, cost * 2 AS cost FROM fees) SELECT g, SUM(cost) FROM a GROUP BY W, g | a=1
+          SELECT g, SUM(cost) FROM (SELECT g, cost FROM (WITH fees AS (SELECT g, 7 AS cost FROM fees) SELECT g, cost FROM wins) UNION ALL SELECT g, cost FROM fees) GROUP BY W, g | a=111
+          WITH a AS (SELECT g, cost * 2 AS cost FROM wins) SELECT g, SUM(cost) FROM (WITH a AS (SELECT g, cost + 1 AS cost FROM a) SELECT * FROM a) GROUP BY W, g | a=222
+          WITH a AS (SELECT * FROM b), b AS (SELECT g, cost * 2 AS cost FROM wins) SELECT g, SUM(cost) FROM a GROUP BY W, g | a=220
+          WITH paid AS (SELECT * FROM wins) SELECT w.g, SUM(w.bid.cost), SUM(w.cost) FROM paid AS w GROUP BY W, w.g | a=75,110
+          SELECT g, SUM(bid.cost) FROM wins AS bid GROUP BY W, g | a=110
+          SELECT g, SUM(bid.cost) FROM (SELECT * FROM wins AS bid) GROUP BY W, g | a=75
+          SELECT status, SUM(cost) FROM (SELECT w.* FROM wins w JOIN owners o ON w.g = o.id) GROUP BY W, status | paid=10 void=100
+          SELECT o.status, SUM(cost) FROM (SELECT w.* FROM wins w JOIN owners o ON w.g = o.id) o GROUP BY W, o.status | paid=10 void=100
+          SELECT w.status, SUM(cost) FROM (SELECT o.*, cost FROM wins w JOIN owners o ON w.g = o.id) w GROUP BY W, w.status | own=110
+          SELECT g, SUM(cost) FROM (SELECT g, cost FROM wins WHERE status = 'paid' UNION ALL SELECT g, cost FROM fees) GROUP BY W, g | a=11
+          SELECT g, SUM(v + 1) FROM (SELECT g, views * 2 AS v FROM wins UNION ALL SELECT g, cost FROM fees) GROUP BY W, g | a=8
+          SELECT s, SUM(cost) FROM (SELECT o.status AS s, cost FROM wins w JOIN owners o ON w.status = o.id UNION ALL SELECT g, cost FROM fees) GROUP BY W, s | a=1 yes=10
+          SELECT g, SUM(won) FILTER (WHERE cost > 500), SUM(won) FILTER (WHERE cost < 5) FROM (SELECT g, cost, 1 AS won FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | a=null,0
+          SELECT g, SUM(cost / 3300.0), MAX(1 + cost / 3.0), SUM(cost / 3) FROM wins GROUP BY W, g | a=0.0333333333333,34.3333333333,36
+          SELECT g, SUM(v / 4) FROM (SELECT g, cost AS v FROM wins UNION ALL SELECT g, CAST(NULL AS DECIMAL(9, 2)) FROM fees) GROUP BY W, g | a=27.5
+          """)
+  void aQueryMeansWhatItDoesInSql(String sql, String expected) {
+    assertAnswers(job(TWO, sql), expected, 0, WINS, FEES);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SUM(cost) FROM e                                              | a=111    | 0
+          SUM(cost), SUM(unit) FILTER (WHERE views <> 0) FROM e         | a=111,50 | 0
+          SUM(cost), SUM(CASE WHEN views > 0 THEN unit ELSE 0 END) FROM e | a=111,50 | 0
+          SUM(cost) FROM e WHERE unit > 3 AND views > 0                 | a=100    | 0
+          SUM(cost) FROM e WHERE views = 0 OR unit > 3                  | a=111    | 0
+          SUM(cost), SUM(unit) FROM e                                   | a=101,50 | 1
+          SUM(cost), MAX(unit + 1) FROM e                               | a=101,51 | 1
+          SUM(cost) FROM e WHERE unit < 99                              | a=101    | 1
+          SUM(cost) FROM e LEFT JOIN owners ON CAST(unit AS STRING) = id | a=101   | 1
+          """)
+  void aBranchsExpressionMayFailWhereTheQueryDoesNotUseIt(
+      String rest, String expected, int invalid) {
+    String with =
+        "WITH e AS (SELECT g, cost, views, ABS(cost / views) AS unit FROM wins"
+            + " UNION ALL SELECT g, cost, 0, 0 FROM fees) SELECT g, %s GROUP BY W, g";
+    assertAnswers(job(TWO, with.formatted(rest)), expected, invalid, WINS, FEES);
+  }
+
+  @Test
+  void aFieldThatAnotherQueryReadsCostsThisOneNothing() {
+    Job job =
+        job(
+            TWO,
+            "SELECT g, SUM(v + 1) FROM (SELECT g, views * 2 AS v FROM wins WHERE status <> 'x' UNION ALL SELECT g, cost FROM fees) GROUP BY W, g",
+            "SELECT status, SUM(views) FROM fees GROUP BY W, status");
+    assertAnswers(job, "a=8", 0, WINS, FEES);
+  }
+
+  private static final String KEYED =
+      """
+      sources:
+        wins: {topic: w, key: g, fields: {g: {type: text}, r: {type: text}, cost: {type: integer, min: 0}}}
+        fees: {topic: f, key: %s, fields: {g: {type: text}, r: {type: text}}}""";
+  private static final String KEYED_WINS =
+      "a={'g':'a','r':'eu','cost':10} a={'g':'z','r':'eu','cost':-5} a={ {'g':'a','r':'eu','cost':-5}";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"g", "g|r"})
+  void anInvalidEventCountsByItsKeyWhateverAnotherSourcesKeyIs(String key) {
+    Job job = job(KEYED.formatted(key), "SELECT g, COUNT(*), SUM(cost) FROM wins GROUP BY W, g");
+    assertAnswers(job, "a=3,10", 3, KEYED_WINS, "");
+  }
+
+  private static void assertAnswers(Job job, String expected, int invalid, String... bySource) {
+    assertThat(bill(job, bySource)).isEqualTo(expected);
+    assertThat(result(job, bySource)).isEqualTo(expected);
+    assertThat(SmallJobs.totals(job, bySource).invalid()).isEqualTo(invalid);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"payer,", "e.payer,", ""})
+  void aGroupHasTheNameByWhichTheQueryChoseIt(String selected) {
+    Job job =
+        job(
+            TWO,
+            "SELECT %s SUM(cost) FROM (SELECT g, g AS payer, cost FROM wins UNION ALL SELECT g, g, cost FROM fees) e GROUP BY W, payer"
+                .formatted(selected));
+    assertThat(job.groupFields(job.queries().get(0))).map(Field::name).containsExactly("payer");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          WITH owners AS (SELECT * FROM owners WHERE id = 'b') SELECT COUNT(*) FROM wins JOIN owners ON g = id GROUP BY W | owners is a view
+          WITH a AS (SELECT * FROM wins), a AS (SELECT * FROM fees) SELECT COUNT(*) FROM a GROUP BY W | two views are called a
+          """)
+  void aViewThatWouldBeIgnoredIsRefusedButAStoredJobStillOpens(String sql, String message) {
+    assertThatThrownBy(() -> job(TWO, sql))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining(message);
+    assertThat(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)).queries())
+        .hasSize(1);
+  }
+
+  @Test
+  void aSourceThatAQueryDoesNotReadIsNoPartOfItsMeaning() {
+    String wins = "sources:\n  wins: {topic: w, fields: {g: {type: text}}}";
+    String more = "\n  more: {topic: m, fields: {g: {type: text, path: ad.g}}}";
+    String sql = "SELECT g, COUNT(*) FROM wins WHERE LOWER(g) <> 'x' GROUP BY W, g";
+    String union =
+        "SELECT g, SUM(n) FROM (SELECT g, 1 AS n FROM wins WHERE views > 0 UNION ALL SELECT g, 1 FROM fees) GROUP BY W, g";
+    assertThat(meaning(wins + more, sql)).isEqualTo(meaning(wins, sql));
+    assertThat(meaning(TWO.replace("\ntables:", more + "\ntables:"), union))
+        .isEqualTo(meaning(TWO, union));
+    assertThat(meaning(TWO.replace("f, fields: {g: {", "f, fields: {g: {path: h, "), union))
+        .isNotEqualTo(meaning(TWO, union));
+  }
+
+  @Test
+  void norIsWhatAnotherQueryCallsAColumn() {
+    String sql =
+        "SELECT kind, SUM(cost) FROM (SELECT 'w' AS kind, cost FROM wins UNION ALL SELECT 'f', cost FROM fees) GROUP BY W, kind";
+    assertThat(meaning(TWO, sql, sql.replace("kind", "origin")))
+        .isEqualTo(meaning(TWO, sql.replace("kind", "origin")));
+    assertThat(meaning(TWO, sql.replace("'f'", "'x'"))).isNotEqualTo(meaning(TWO, sql));
+  }
+
+  @Test
+  void aFieldsHeaderIsPartOfItsMeaning() {
+    String settings = "topic: wins\nfields: {g: {type: text, header: %s}}";
+    String sql = "SELECT g, COUNT(*) FROM wins GROUP BY W, g";
+    assertThat(meaning(settings.formatted("tenant"), sql))
+        .isNotEqualTo(meaning(settings.formatted("campaign"), sql));
+  }
+
+  /** That of the last query. */
+  private static QueryMeaning meaning(String settings, String... sql) {
+    Job job = job(settings, sql);
+    return QueryMeaning.of(job, job.queries().get(sql.length - 1));
+  }
+
+  @Test
+  void onlyASourceWithARegistryWaitsForSchemas() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String registry =
+          "topic: f, format: avro, registry: 'http://127.0.0.1:%d'"
+              .formatted(silent.getLocalPort());
+      var gate =
+          Decoders.decodableNow(
+              job(TWO.replace("topic: f", registry), "SELECT g, COUNT(*) FROM wins GROUP BY W, g"));
+      var likeAnId = new SaleBlock(0, SmallJobs.events("\0\0\0\0\7{'g':'a'}"));
+
+      assertThat(gate.passes(0, likeAnId, 0)).isTrue();
+      assertThat(gate.passes(1, likeAnId, 0)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: SOURCES-2, a shorter key and a query that reads past it",
+      withExceptions = AssertionError.class)
+  void anInvalidEventCountsByAShorterKeyThoughTheQueryReadsTheLongerOnesField() {
+    Job job =
+        job(
+            KEYED.formatted("g|r"),
+            "SELECT g, COUNT(*), COUNT(*) FILTER (WHERE r = 'eu') FROM wins GROUP BY W, g");
+    assertAnswers(job, "a=3,2", 1, "a={'g':'a','r':'eu'} a={'g':'a','r':'eu'} a={", "");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: STORED-2, a job keeps some wrong meanings until its format is raised",
+      withExceptions = AssertionError.class)
+  void aJobOfFormat4SumsAQuotientUnrounded() {
+    String text = SmallJobs.text(TWO, "SELECT g, SUM(cost / 3300.0) FROM wins GROUP BY W, g");
+    Job stored = SourcesTest.numbered(JobFile.parse(text, JobFileRules.ofFormat(4)));
+    assertThat(bill(stored, WINS)).isEqualTo("a=0.0333333333333");
+  }
+}
