@@ -24,7 +24,9 @@ final class RoundSketches {
     this.aggregate = aggregate;
     this.sample = sample;
     runs =
-        new SkippedRuns(drawn.stream().map(each -> each.atOdds(sample.unreadPerRead())).toList());
+        new SkippedRuns(
+            drawn.stream().map(each -> each.atOdds(sample.unreadPerRead())).toList(),
+            (double) sample.unreadOffsets() / (double) sample.rounds());
   }
 
   /**
@@ -39,7 +41,7 @@ final class RoundSketches {
       all.allowForMissing((double) sample.unreadOffsets());
     } else {
       all = drawn.atOdds(sample.unreadPerRead());
-      runs.allowFor(all, count);
+      runs.allowFor(all, count, size -> 0);
     }
     return query.boundOf(aggregate, all);
   }

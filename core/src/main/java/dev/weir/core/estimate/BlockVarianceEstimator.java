@@ -191,7 +191,9 @@ public final class BlockVarianceEstimator {
   public void extrapolate(
       double[] slots, double rate, double offsetsRead, double largest, SkippedSumEstimate into) {
     double amount = 0;
+    int seenIn = 0;
     for (int i = 0; i < blocks; i++) {
+      seenIn += slots[firstSlot + i] > 0 ? 1 : 0;
       amount += slots[firstSlot + i];
       slots[firstSlot + i] *= perOdds[i];
       worthBefore[i + 1] = worthBefore[i] + slots[firstSlot + i];
@@ -222,7 +224,7 @@ public final class BlockVarianceEstimator {
         notable = into.leastNotable(exposure);
       }
     }
-    into.addSampled(worthBefore[blocks]);
+    into.addSampled(worthBefore[blocks], seenIn, blocks);
     into.addLowest(-lowest, exposure);
     double variance = Math.max(direct, pooledWeight * squares);
     if (isThin()) {

@@ -213,6 +213,15 @@ public final class BoundAccumulator {
     }
   }
 
+  /** How many shared terms of one size would add up as a group's do; at least 1. */
+  static double equalTerms(double[] sums, int measure) {
+    int at = WIDTH * measure;
+    double squares = sums[at + SHARED_SQUARES];
+    return squares == 0
+        ? 1
+        : Math.max(1, Math.min(sums[at + INEXACT], square(sums[at + BELOW]) / squares));
+  }
+
   private static double square(double value) {
     return value * value;
   }

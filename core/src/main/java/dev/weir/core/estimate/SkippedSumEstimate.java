@@ -31,11 +31,19 @@ public final class SkippedSumEstimate {
   /** A group may be this much more common in the skipped offsets than in all. */
   private static final double UNEVENNESS = 2;
 
+  /** So many blocks of one window can all be outliers. More are too common to be all skipped. */
+  private static final int MOST_OUTLIERS = 3;
+
+  private static final int MOST_BLOCKS_IF_LONE = 3;
+
   private double amount;
   private double thinAmount;
 
   /** What it had in the sampled ranges. */
   private double worthSampled;
+
+  private int blocksSeenIn;
+  private int blocksSampled;
 
   private double variance;
   private double expectedVariance;
@@ -48,12 +56,14 @@ public final class SkippedSumEstimate {
   private double linear;
   private double quadratic;
 
-  // The two largest residuals; and for the block with the largest, how many skipped blocks it
+  // The largest residual; and for its block, how many skipped blocks it
   // stands for and its value.
   private double highest;
-  private double secondHighest;
   private double highestStandsFor;
   private double highestWorth;
+
+  /** The next largest residuals, in order. */
+  private final double[] runnersUp = new double[MOST_OUTLIERS];
 
   /** The largest of the negative residuals, as a positive number. */
   private double lowest;
@@ -107,8 +117,15 @@ public final class SkippedSumEstimate {
     concentration += itsVariance * itsVariance / weightedDegrees;
   }
 
-  void addSampled(double worth) {
+  void addSampled(double worth, int seenIn, int ofBlocks) {
     worthSampled += worth;
+    blocksSeenIn += seenIn;
+    blocksSampled += ofBlocks;
+  }
+
+  /** Whether it was seen in so few of the blocks that another draw could have missed them all. */
+  public boolean isLone() {
+    return blocksSeenIn > 0 && blocksSeenIn <= Math.min(MOST_BLOCKS_IF_LONE, blocksSampled / 2);
   }
 
   void addCountingNoise(double linearPart, double quadraticPart) {
@@ -118,7 +135,7 @@ public final class SkippedSumEstimate {
 
   /** A block whose residual is no larger than this need not be added. Few are larger. */
   double leastNotable(double partitionExposure) {
-    return Math.min(secondHighest, reachAbove / partitionExposure);
+    return Math.min(runnersUp[runnersUp.length - 1], reachAbove / partitionExposure);
   }
 
   /**
@@ -129,13 +146,16 @@ public final class SkippedSumEstimate {
     if (residual * partitionExposure > reachAbove) {
       reachAbove = residual * partitionExposure;
     }
+    double next = Math.min(residual, highest);
+    for (int i = 0; i < runnersUp.length; i++) {
+      double displaced = Math.min(next, runnersUp[i]);
+      runnersUp[i] = Math.max(next, runnersUp[i]);
+      next = displaced;
+    }
     if (residual > highest) {
-      secondHighest = highest;
       highest = residual;
       highestStandsFor = standsFor;
       highestWorth = worth;
-    } else if (residual > secondHighest) {
-      secondHighest = residual;
     }
   }
 
@@ -433,13 +453,21 @@ public final class SkippedSumEstimate {
    * skipped.
    */
   double highestOfTheRest(double remembered) {
-    double ofChance = Math.sqrt(eventWorth * Math.max(eventWorth, highestWorth - highest));
-    return Math.max(Math.max(secondHighest, ofChance), remembered);
+    return Math.max(Math.max(runnersUp[0], residualOfChance()), remembered);
+  }
+
+  private double residualOfChance() {
+    return Math.sqrt(eventWorth * Math.max(eventWorth, highestWorth - highest));
   }
 
   /** Whether a residual is no larger than this window's ordinary ones. */
   public boolean isOrdinary(double residual) {
-    return residual <= highestOfTheRest(0);
+    return residual <= Math.max(runnersUp[runnersUp.length - 1], residualOfChance());
+  }
+
+  /** Whether one block or a few are far above the rest, so that a window may well show none. */
+  public boolean hasFewOutliers() {
+    return hasOutlier(0) || !isOrdinary(highest / (2 * OUTLIER));
   }
 
   /**

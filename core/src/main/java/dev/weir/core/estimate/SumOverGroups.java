@@ -1,7 +1,5 @@
 package dev.weir.core.estimate;
 
-import static dev.weir.core.estimate.BoundAccumulator.PHANTOMS_ABOVE;
-import static dev.weir.core.estimate.BoundAccumulator.PHANTOMS_BELOW;
 import static dev.weir.core.estimate.BoundAccumulator.SHARED_SQUARES;
 import static dev.weir.core.estimate.BoundAccumulator.WIDTH;
 
@@ -11,8 +9,11 @@ import java.util.Arrays;
  * Adds up groups, each of which has been added up over time by {@link BoundAccumulator}.
  *
  * <p>Extrapolated groups share their draws, so their errors may be anything from independent to the
- * same. {@link Replicates} tell which, and phantoms are taken to go together as far as the errors
- * do. Whatever has no replicates adds linearly. journal/replicate-sums.md has the measurements.
+ * same. {@link Replicates} tell which, but only of the blocks that were read. A batch that was
+ * skipped leaves no trace in them, and may hold as much of every group as that group's arm has room
+ * for. So phantoms add linearly, and so does one window's worth of each group's variance. Over many
+ * windows that part grows only as a phantom does, since few such batches can all escape. Whatever
+ * has no replicates adds linearly. journal/bug-batch-of-every-group.md has the measurements.
  */
 public final class SumOverGroups {
 
@@ -27,11 +28,13 @@ public final class SumOverGroups {
   /** The groups without replicates. */
   private final double[] others;
 
-  // The rest; null until there is one. The last is by measure, for their rows without replicates.
+  // The rest; null until there is one. The last three are by measure.
   private double[] ifTheSame;
   private double[] ifIndependent;
   private double[] replicates;
   private double[] unreplicatedArms;
+  private double[] unseenArms;
+  private double[] unseenCovariances;
 
   public SumOverGroups(int measures) {
     this.measures = measures;
@@ -49,6 +52,8 @@ public final class SumOverGroups {
       ifIndependent = BoundAccumulator.zero(measures);
       replicates = Replicates.zero(measures);
       unreplicatedArms = new double[measures];
+      unseenArms = new double[measures];
+      unseenCovariances = new double[measures];
     }
     BoundAccumulator.addGroup(ifTheSame, group);
     BoundAccumulator.addAll(ifIndependent, group);
@@ -57,6 +62,9 @@ public final class SumOverGroups {
       double all = group[WIDTH * measure + SHARED_SQUARES];
       double rest = all - Replicates.ifIndependent(itsReplicates, measure);
       unreplicatedArms[measure] += rest > ROUNDING * all ? Math.sqrt(rest) : 0;
+      double unseen = Math.sqrt(all / Math.sqrt(BoundAccumulator.equalTerms(group, measure)));
+      unseenCovariances[measure] += 2 * unseen * unseenArms[measure];
+      unseenArms[measure] += unseen;
     }
   }
 
@@ -85,12 +93,7 @@ public final class SumOverGroups {
             MARGIN * Replicates.shown(replicates, measure),
             Replicates.ifIndependent(replicates, measure));
     double arm = Math.sqrt(shown) + unreplicatedArms[measure];
-    double correlation = Math.max(0, Math.min(1, (arm * arm - least) / (most - least)));
-    sums[at + SHARED_SQUARES] = least + correlation * (most - least);
-    for (int i : new int[] {at + PHANTOMS_BELOW, at + PHANTOMS_ABOVE}) {
-      double square =
-          (1 - correlation) * Math.sqrt(ifIndependent[i]) + correlation * Math.sqrt(ifTheSame[i]);
-      sums[i] = square * square;
-    }
+    sums[at + SHARED_SQUARES] =
+        Math.min(most, Math.max(arm * arm, least + unseenCovariances[measure]));
   }
 }

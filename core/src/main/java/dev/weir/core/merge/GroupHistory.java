@@ -12,7 +12,8 @@ import java.util.TreeMap;
  * Groups are identified by their indexes in this window, so that it is small enough to record.
  *
  * @param newGroups those that had no row in the window before
- * @param outliers by {@link #place}, the residual of a block that was once an outlier
+ * @param outliers by {@link #place}, the residual of a block that was once an outlier. It also
+ *     holds each {@link #lump} and {@link #runShare}.
  * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
  *     each
  * @param tails by source, how often groups have had events far larger than their history predicted
@@ -33,6 +34,9 @@ public record GroupHistory(
     ReadingHistory reading,
     StrayAllowance strays) {
 
+  /** In place of a group: what any group without a row may have. */
+  static final int LUMP = Integer.MAX_VALUE;
+
   static GroupHistory none() {
     return new GroupHistory(
         new BitSet(),
@@ -52,6 +56,21 @@ public record GroupHistory(
 
   double outlier(int group, int source) {
     return outliers.isEmpty() ? 0 : outliers.getOrDefault(place(group, source), 0f);
+  }
+
+  /** The largest of recent windows' {@link LoneGroupLumps}. */
+  double lump(int source) {
+    return outlier(LUMP, source);
+  }
+
+  /** In place of a group: the runs in the sketches of groups of a size. */
+  static int runsOfSize(int size) {
+    return LUMP - 1 - size;
+  }
+
+  /** The largest {@link dev.weir.core.sketch.SkippedRuns#runShare} of recent windows. */
+  double runShare(int sketch, int size) {
+    return outlier(runsOfSize(size), sketch);
   }
 
   double spread(int group, int source) {

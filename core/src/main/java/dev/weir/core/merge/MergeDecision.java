@@ -41,9 +41,12 @@ public record MergeDecision(
    * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
-  public static final int METHOD = 21;
+  public static final int METHOD = 22;
 
-  /** It differs from {@link #METHOD} only in replicates: see {@link WindowSums#of}. */
+  /** The first whose bounds over skipped offsets, and whose choice of rows, are this build's. */
+  public static final int METHOD_WITH_LUMPS = 22;
+
+  /** The first that records strays by stratum, and treats a crowded window as this build does. */
   public static final int METHOD_WITH_STRAYS = 20;
 
   /** It differs from the next only in the bounds over skipped offsets. */
@@ -178,7 +181,7 @@ public record MergeDecision(
   /** Whether this build would compute the same result from it. */
   public boolean canBeReplayed() {
     return isOfKnownMethod()
-        && (method >= METHOD_WITH_STRAYS || priorEvidence.histories().isEmpty());
+        && (method >= METHOD_WITH_LUMPS || priorEvidence.histories().isEmpty());
   }
 
   /** Whether this build can read all of it. */

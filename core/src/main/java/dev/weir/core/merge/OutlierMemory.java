@@ -1,8 +1,10 @@
 package dev.weir.core.merge;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.control.ExponentialDecay;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sketch.SkippedRuns;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.BitSet;
@@ -19,7 +21,7 @@ import java.util.TreeMap;
  * merger. Immutable.
  *
  * <p>The memory of an outlying block fades only in windows that skipped offsets, and it fades more
- * slowly the more they skipped. Light-tailed traffic has none.
+ * slowly the more they skipped. It also holds the lumps and runs that any group may have.
  *
  * @param residuals of outlying blocks, by {@link LargestEventsReport#key}, the least recently seen
  *     first
@@ -61,6 +63,9 @@ public record OutlierMemory(
    */
   private static final double HALF_LIFE = 4;
 
+  /** A lump or a run's share that has faded to this is forgotten. */
+  private static final double NEGLIGIBLE = 1e-6;
+
   /**
    * Only this share of a remembered outlier is allowed for, since the windows without one show that
    * it is rare.
@@ -89,7 +94,7 @@ public record OutlierMemory(
     List<GroupSums> groups = sums.groups(output);
     return new GroupHistory(
         newGroups,
-        recallBlocks(query, groups),
+        recallBlocks(query, output, sums),
         tails.spreads(query, groups),
         tails.rates(query, output.sources().size()),
         now.rates(query, output.sources().size()),
@@ -99,9 +104,10 @@ public record OutlierMemory(
         StrayAllowance.of(learner, output, sums));
   }
 
-  private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {
+  private SortedMap<Long, Float> recallBlocks(
+      int query, CompiledJob.Output output, WindowSums sums) {
     SortedMap<Long, Float> recalled = new TreeMap<>();
-    for (GroupSums group : residuals.isEmpty() ? List.<GroupSums>of() : groups) {
+    for (GroupSums group : residuals.isEmpty() ? List.<GroupSums>of() : sums.groups(output)) {
       for (int source = 0; source < group.sources(); source++) {
         Float residual = residuals.get(LargestEventsReport.key(query, source, group));
         if (residual != null) {
@@ -110,7 +116,35 @@ public record OutlierMemory(
         }
       }
     }
+    for (long place : shared(output, sums).keySet()) {
+      Float figure = residuals.get(sharedKey(query, place));
+      if (figure != null) {
+        recalled.put(place, figure);
+      }
+    }
     return recalled;
+  }
+
+  /** What a window shows of all of a query's groups together, by {@link GroupHistory#place}. */
+  private static SortedMap<Long, Double> shared(CompiledJob.Output output, WindowSums sums) {
+    SortedMap<Long, Double> figures = new TreeMap<>();
+    for (int source = 0; source < output.sources().size(); source++) {
+      figures.put(
+          GroupHistory.place(GroupHistory.LUMP, source),
+          sums.clustering(output).get(source).lump());
+    }
+    for (int sketch = 0; sketch < sums.runs(output).size(); sketch++) {
+      for (int size = 0; size < SkippedRuns.SIZES; size++) {
+        figures.put(
+            GroupHistory.place(GroupHistory.runsOfSize(size), sketch),
+            sums.runs(output).get(sketch).runShare(size));
+      }
+    }
+    return figures;
+  }
+
+  private static int sharedKey(int query, long place) {
+    return (int) Hashing.komihash5_0().hashLongLongToLong(query, place);
   }
 
   /** The memory after one more window. */
@@ -144,6 +178,11 @@ public record OutlierMemory(
         }
       }
     }
+    // These come last, so that no number of groups can crowd them out.
+    for (int query = 0; query < compiled.outputs().size(); query++) {
+      learnShared(
+          next, query, shared(compiled.outputs().get(query), sums), sums.samples().exposure());
+    }
     for (Iterator<Integer> oldest = next.keySet().iterator(); next.size() > MOST_OUTLIERS; ) {
       oldest.next();
       oldest.remove();
@@ -151,13 +190,30 @@ public record OutlierMemory(
     return next;
   }
 
+  private static void learnShared(
+      Map<Integer, Float> residuals, int query, Map<Long, Double> seen, double exposure) {
+    double kept = keptOfAnOutlier(exposure);
+    seen.forEach(
+        (place, now) -> {
+          Float old = residuals.remove(sharedKey(query, place));
+          double figure = Math.max(now, old == null ? 0 : kept * old);
+          if (figure > NEGLIGIBLE) {
+            residuals.put(sharedKey(query, place), (float) figure);
+          }
+        });
+  }
+
+  private static double keptOfAnOutlier(double exposure) {
+    return ExponentialDecay.kept(1, HALF_LIFE * (exposure + 0.5));
+  }
+
   private static void learn(Map<Integer, Float> residuals, int key, SkippedSumEstimate seen) {
     double old = residuals.getOrDefault(key, 0f);
-    if (seen.hasOutlier(0) && seen.highest() > old) {
+    if (seen.hasFewOutliers() && seen.highest() > old) {
       residuals.remove(key);
       residuals.put(key, (float) seen.highest());
     } else if (old > 0 && seen.exposure() > 0) {
-      double faded = old * ExponentialDecay.kept(1, HALF_LIFE * (seen.exposure() + 0.5));
+      double faded = old * keptOfAnOutlier(seen.exposure());
       if (seen.isOrdinary(faded)) {
         residuals.remove(key);
       } else {

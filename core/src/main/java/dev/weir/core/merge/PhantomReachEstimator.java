@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.PeerOutlierAllowance;
 import dev.weir.core.estimate.SkippedSumEstimate;
+import dev.weir.core.merge.SkippedRangeExtrapolator.Clustering;
 
 /**
  * The reach of the phantom that each group's bound on one source allows for, as the group's own
@@ -102,15 +103,17 @@ final class PhantomReachEstimator {
   /**
    * The reach for a group that has no row. It may be in the partition that was read least. Its
    * blocks are assumed to be like a run of an average group's events, or like the groups that were
-   * seen in only one block. If no group was seen at all, nothing is known.
+   * seen in only one block, or like the largest of the {@link LoneGroupLumps} of this window and
+   * recent ones. If no group was seen at all, nothing is known.
    */
-  double ofUnlisted(double meanExposure, double runLength) {
+  double ofUnlisted(double meanExposure, Clustering clustering) {
     if (groups == 0) {
       return Double.POSITIVE_INFINITY;
     }
     double exposure = Math.max(meanExposure, highestExposure);
     Loners telling = firmLoners.among >= ENOUGH_GROUPS ? firmLoners : loners;
-    double block = Math.max(meanEventWorth * runLength, telling.meanWorth());
+    double usual = Math.max(meanEventWorth * clustering.runLength(), telling.meanWorth());
+    double block = Math.max(usual, Math.max(clustering.lump(), history.lump(source)));
     double ofEvents = Math.max(tail.ofAnyGroup(exposure), rare.ofFirstValues(exposure));
     return Math.max(exposure * block, ofEvents / phantoms);
   }

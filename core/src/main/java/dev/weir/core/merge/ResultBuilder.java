@@ -30,6 +30,7 @@ public final class ResultBuilder {
   private final CompiledJob.Output output;
   private final Query query;
   private final WindowSums sums;
+  private final GroupHistory history;
   private final SkippedEvents skippedEvents;
   private final ConfidenceConstants alone;
 
@@ -58,7 +59,12 @@ public final class ResultBuilder {
   private boolean anyRowCrowded;
 
   private ResultBuilder(
-      CompiledJob compiled, CompiledJob.Output output, WindowSums sums, Set<Reason> ofWindow) {
+      CompiledJob compiled,
+      CompiledJob.Output output,
+      WindowSums sums,
+      GroupHistory history,
+      Set<Reason> ofWindow) {
+    this.history = history;
     this.compiled = compiled;
     this.output = output;
     this.sums = sums;
@@ -73,7 +79,7 @@ public final class ResultBuilder {
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(sums::worstCase).toArray();
     rowBounds = new RowBounds(compiled, output, sums, worstCases);
-    sketches = query.hasSketches() ? new RowSketches(compiled, output, sums) : null;
+    sketches = query.hasSketches() ? new RowSketches(compiled, output, sums, history) : null;
     evicted = sums.evicted(output);
     unlistedWorstCases = worstCases.clone();
     evicted.ifPresent(
@@ -109,8 +115,11 @@ public final class ResultBuilder {
       if (sums.table().overflow().events() > 0) {
         reasons.addAll(reasonForCrowding(compiled));
       }
+      GroupHistory history =
+          sums.skipsAny() ? priorEvidence.histories().get(answers.size()) : GroupHistory.none();
       answers.add(
-          new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
+          new ResultBuilder(compiled, output, sums, history, reasons)
+              .answer(priorEvidence, answers.size()));
     }
     return new Result(
             windowMs,
@@ -133,10 +142,7 @@ public final class ResultBuilder {
     }
     Optional<SkippedRangeBounds> skipped = Optional.empty();
     if (skippedEvents.events() > 0) {
-      skipped =
-          Optional.of(
-              new SkippedRangeBounds(
-                  compiled, output, sums, priorEvidence.histories().get(number)));
+      skipped = Optional.of(new SkippedRangeBounds(compiled, output, sums, history));
     }
     int headRows =
         output.breakdown() ? sums.breakdown(output).parts().size() : sums.groups(output).size();

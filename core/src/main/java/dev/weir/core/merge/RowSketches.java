@@ -2,7 +2,6 @@ package dev.weir.core.merge;
 
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.SketchBounds;
-import dev.weir.core.aggregate.SketchColumn;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.PowerOfTen;
@@ -38,6 +37,7 @@ final class RowSketches {
       SkippedRuns runs) {}
 
   private final Job job;
+  private final GroupHistory history;
   private final List<Measure> measures;
   private final double confidence;
   private final double leastKeep;
@@ -45,19 +45,20 @@ final class RowSketches {
   private final List<Column> columns = new ArrayList<>();
 
   /** Only for a query that has sketches. */
-  RowSketches(CompiledJob compiled, CompiledJob.Output output, WindowSums sums) {
+  RowSketches(
+      CompiledJob compiled, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
+    this.history = history;
     job = compiled.job();
     measures = output.query().measures();
     confidence = job.query(output.query().name()).stated().confidence();
     leastKeep = sums.unopened().leastKeep();
     sketches = sums.table().sketches.of(compiled.outputs().indexOf(output));
     for (Aggregate sketch : output.query().sketches()) {
-      columns.add(column(sketch, sketches.held.column(columns.size()), output, sums));
+      columns.add(column(sketch, columns.size(), output, sums));
     }
   }
 
-  private Column column(
-      Aggregate sketch, SketchColumn held, CompiledJob.Output output, WindowSums sums) {
+  private Column column(Aggregate sketch, int number, CompiledJob.Output output, WindowSums sums) {
     List<Integer> readers =
         IntStream.range(0, measures.size())
             .filter(m -> measures.get(m).numerator().state().equals(sketch))
@@ -70,8 +71,7 @@ final class RowSketches {
     if (skipped == 0 || job.bounds() == Job.Bounds.WORST_CASE) {
       return new Column(sketch.kind(), source, readers, missing + skipped, null);
     }
-    List<Sketch> all = IntStream.range(0, sketches.held.size()).mapToObj(held::get).toList();
-    return new Column(sketch.kind(), source, readers, missing, new SkippedRuns(all));
+    return new Column(sketch.kind(), source, readers, missing, sums.runs(output).get(number));
   }
 
   /**
@@ -89,7 +89,7 @@ final class RowSketches {
           group == GroupDictionary.ABSENT
               ? SketchBounds.newSketch(column.kind())
               : sketches.held.column(i).get(group);
-      Sketch sketch = withAllowances(read, column, lacking, counts);
+      Sketch sketch = withAllowances(read, i, lacking, counts);
       SketchBytes bytes = new SketchBytes(sketch.toBytes());
       for (int measure : column.measures()) {
         bounds[measure] =
@@ -99,8 +99,8 @@ final class RowSketches {
     return lacking > 0;
   }
 
-  private Sketch withAllowances(
-      Sketch read, Column column, double lacking, RowBounds.Sampled counts) {
+  private Sketch withAllowances(Sketch read, int number, double lacking, RowBounds.Sampled counts) {
+    Column column = columns.get(number);
     if (column.missingEvents() + lacking == 0 && column.runs() == null) {
       return read;
     }
@@ -108,7 +108,8 @@ final class RowSketches {
     if (column.runs() != null) {
       Bound count = counts.bound(column.source(), ConfidenceConstants.stated(confidence));
       // Unread events raise the estimate alone. They are among the missing ones.
-      column.runs().allowFor(wider, count.plusAtMost(Math.max(0, count.estimate() - count.high())));
+      count = count.plusAtMost(Math.max(0, count.estimate() - count.high()));
+      column.runs().allowFor(wider, count, size -> history.runShare(number, size));
     }
     wider.allowForMissing(column.missingEvents() + lacking);
     return wider;

@@ -8,6 +8,7 @@ import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.core.merge.SkippedRangeExtrapolator.Clustering;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -67,7 +68,7 @@ final class SkippedRangeBounds {
   // By source.
   private final double[] mostSkipped;
   private final double[] unlistedReaches;
-  private final double[] runLengths;
+  private final List<Clustering> clustering;
   private final double[] caps;
 
   /** By source; empty if bounds are worst cases. */
@@ -100,7 +101,7 @@ final class SkippedRangeBounds {
     mostSkipped = new double[caps.length];
     Arrays.setAll(
         mostSkipped, s -> sums.input(output.sources().get(s)).skipped().events() * caps[s]);
-    runLengths = sums.runLengths(output);
+    clustering = sums.clustering(output);
     reaches = new PhantomReachEstimator[learned ? caps.length : 0];
     Arrays.setAll(
         reaches,
@@ -116,7 +117,7 @@ final class SkippedRangeBounds {
     for (int source = 0; source < caps.length; source++) {
       unlistedReaches[source] =
           learned
-              ? reaches[source].ofUnlisted(sums.samples().exposure(), runLengths[source])
+              ? reaches[source].ofUnlisted(sums.samples().exposure(), clustering.get(source))
               : worstReach * caps[source];
     }
   }
@@ -303,7 +304,8 @@ final class SkippedRangeBounds {
     double variance = sum.varianceAbout(mean, count, group.covariance(measure), confidence);
     double ofValues = sum.variance() == 0 ? 1 : Math.min(1, Math.sqrt(variance / sum.variance()));
 
-    double run = count.amount() > 0 ? Math.max(runLengths[bottom], count.dispersion()) : 1;
+    double run =
+        count.amount() > 0 ? Math.max(clustering.get(bottom).runLength(), count.dispersion()) : 1;
     double strays = Math.max(count.reach(), reaches[bottom].ofRareEvents(group));
     double unseen = count.exposure() == 0 ? strays : run * count.exposure();
     double diluted = unseen * events / (events + confidence.phantoms() * unseen);

@@ -15,6 +15,7 @@ import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Extrapolates one query's groups to the offsets that a window skipped, from that window alone.
@@ -36,6 +37,14 @@ final class SkippedRangeExtrapolator {
   static final double UNSEEN_STRAYS = 0.001;
 
   private static final int CELLS_LOADED_AHEAD = 16;
+
+  /**
+   * How one source's events come together.
+   *
+   * @param runLength see {@link CrossGroupStatistics#runLength}
+   * @param lump see {@link LoneGroupLumps#largest}
+   */
+  record Clustering(double runLength, double lump) {}
 
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
@@ -67,6 +76,7 @@ final class SkippedRangeExtrapolator {
   private final FewSkippedEvents[] few;
   private final double[] runLength;
   private final double[] eventOfValue;
+  private final LoneGroupLumps[] lumps;
 
   // Scratch space for the current group.
   private final SkippedBlockEstimateCodec[] worths;
@@ -131,6 +141,8 @@ final class SkippedRangeExtrapolator {
     Arrays.setAll(few, source -> new FewSkippedEvents());
     runLength = new double[termOf.length];
     eventOfValue = new double[termOf.length];
+    lumps = new LoneGroupLumps[termOf.length];
+    Arrays.setAll(lumps, source -> new LoneGroupLumps(samples));
     worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
     Arrays.setAll(worths, term -> new SkippedBlockEstimateCodec());
     slots = new double[termOf.length][samples.slots()];
@@ -143,11 +155,8 @@ final class SkippedRangeExtrapolator {
     firstMeasured = Arrays.stream(output.measuredSources()).min().orElseThrow();
   }
 
-  /**
-   * Gives each group its extrapolations, and returns each source's {@link
-   * CrossGroupStatistics#runLength}.
-   */
-  double[] extrapolate(List<GroupSums> groups) {
+  /** Gives each group its extrapolations, and returns what they show of each source. */
+  List<Clustering> extrapolate(List<GroupSums> groups) {
     groups.forEach(this::addToStatistics);
     Arrays.setAll(typicalEvent, source -> statistics[source].typicalEvent());
     groups.forEach(this::extrapolate);
@@ -156,7 +165,9 @@ final class SkippedRangeExtrapolator {
     Arrays.setAll(runLength, source -> statistics[source].runLength());
     Arrays.setAll(eventOfValue, source -> statistics[source].eventOfValue());
     groups.forEach(this::widen);
-    return runLength;
+    return IntStream.range(0, termOf.length)
+        .mapToObj(source -> new Clustering(runLength[source], lumps[source].largest()))
+        .toList();
   }
 
   private void addToStatistics(GroupSums group) {
@@ -192,6 +203,9 @@ final class SkippedRangeExtrapolator {
             .get(p)
             .extrapolate(slots[source], worth / read, read, group.estimator(source).largest(), sum);
         samples.get(p).replicate(slots[source], replicates);
+      }
+      if (sum.isLone()) {
+        lumps[source].add(sum, slots[source], seenIn[source]);
       }
       sum.setReplicates(replicates);
       Arrays.fill(replicates, 0);

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.aggregate.GroupSketches;
 import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
@@ -7,9 +8,11 @@ import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.Stratum;
+import dev.weir.core.merge.SkippedRangeExtrapolator.Clustering;
 import dev.weir.core.sample.EventCounts;
 import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sketch.SkippedRuns;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,13 +40,15 @@ public final class WindowSums {
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, BreakdownEstimator> breakdowns =
       new IdentityHashMap<>();
-  private final IdentityHashMap<CompiledJob.Output, double[]> runLengths = new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledJob.Output, List<Clustering>> clusterings =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledJob.Output, List<SkippedRuns>> runs =
+      new IdentityHashMap<>();
   private final List<Partial> partials = new ArrayList<>();
   private final IdentityHashMap<StratumSums, PastStratumRates.Rate> pastRates =
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
   private InvalidEvents invalidHere = InvalidEvents.NONE;
-  private boolean hashesByPartition = true;
 
   // Set by {@link #close}.
   private OffsetCoverage coverage;
@@ -84,16 +89,10 @@ public final class WindowSums {
     strata = empty;
   }
 
-  /**
-   * The sums behind a decision, as its method made them. Older methods gave a block the same hash
-   * in every partition.
-   */
+  /** The sums behind a decision. */
   public static WindowSums of(
       CompiledJob compiled, List<Partial> partials, MergeDecision decision) {
-    var sums =
-        new WindowSums(compiled, partials, decision.used(), decision.past(), decision.room());
-    sums.hashesByPartition = decision.method() > MergeDecision.METHOD_WITH_STRAYS;
-    return sums;
+    return new WindowSums(compiled, partials, decision.used(), decision.past(), decision.room());
   }
 
   private static WindowStrata newTable(
@@ -180,10 +179,27 @@ public final class WindowSums {
     return strata;
   }
 
-  /** By source, how many events come together. Only for a window that {@link #skipsAny}. */
-  double[] runLengths(CompiledJob.Output output) {
+  /** By source. Only for a window that {@link #skipsAny}. */
+  List<Clustering> clustering(CompiledJob.Output output) {
     groups(output);
-    return runLengths.get(output);
+    return clusterings.get(output);
+  }
+
+  /** For each of a query's sketches. */
+  List<SkippedRuns> runs(CompiledJob.Output output) {
+    return runs.computeIfAbsent(
+        output,
+        its ->
+            IntStream.range(0, its.query().sketches().size())
+                .mapToObj(sketch -> runsOf(compiled.outputs().indexOf(its), sketch))
+                .toList());
+  }
+
+  private SkippedRuns runsOf(int query, int sketch) {
+    GroupSketches held = strata.sketches.of(query).held;
+    return new SkippedRuns(
+        IntStream.range(0, held.size()).mapToObj(held.column(sketch)::get).toList(),
+        unopened().reach());
   }
 
   BreakdownEstimator breakdown(CompiledJob.Output output) {
@@ -214,7 +230,8 @@ public final class WindowSums {
       all.get(number).numbered(number);
     }
     if (skipsAny()) {
-      runLengths.put(output, new SkippedRangeExtrapolator(compiled, output, this).extrapolate(all));
+      clusterings.put(
+          output, new SkippedRangeExtrapolator(compiled, output, this).extrapolate(all));
     }
     return all;
   }
@@ -297,7 +314,7 @@ public final class WindowSums {
 
   SampledBlockLayout samples() {
     if (samples == null) {
-      samples = new SampledBlockLayout(partials, hashesByPartition && partitioning.areKeysHashed());
+      samples = new SampledBlockLayout(partials, partitioning.areKeysHashed());
     }
     return samples;
   }

@@ -29,6 +29,8 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
   /** In what one range skips, since two ranges' skipped offsets may adjoin. */
   private static final double LONGEST_GAP = 1.5;
 
+  private static final double MOST_RANGES_HIDDEN = 4;
+
   private long missingEvents;
   private long hiddenEvents;
   private long skippedWeight;
@@ -71,6 +73,21 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
    */
   public final void allowForHidden(double events) {
     hiddenEvents = Math.max(hiddenEvents, (long) Math.ceil(events));
+  }
+
+  /**
+   * The largest allowance that {@link #allowForHidden} gave to it, or to any that it has merged.
+   */
+  public final double hiddenAllowance() {
+    return events(hiddenEvents);
+  }
+
+  /**
+   * For a merge of several groups, given the sum of their {@link #hiddenAllowance}s. One skipped
+   * batch may hold a run of each, but no more than a few whole ranges can all escape.
+   */
+  public final void allowForHiddenInEachGroup(double events) {
+    allowForHidden(Math.min(events, MOST_RANGES_HIDDEN * skippedEvents() / sampledRanges()));
   }
 
   /** Adds another sketch of the same kind, which is left as it was. */
@@ -206,12 +223,12 @@ public abstract sealed class Sketch permits PercentileSketch, DistinctSketch {
   }
 
   final double hiddenEvents() {
-    return Math.max(events(hiddenEvents), hideableRun());
+    return Math.max(events(hiddenEvents), hideableRun(skippedEvents() / sampledRanges()));
   }
 
   /** Any longer run would leave a trace in what was read. */
-  final double hideableRun() {
-    return Math.min(largestRun(), LONGEST_GAP * skippedEvents() / sampledRanges());
+  final double hideableRun(double skippedInARange) {
+    return Math.min(largestRun(), LONGEST_GAP * skippedInARange);
   }
 
   static double events(long count) {

@@ -2,6 +2,7 @@ package dev.weir.core.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class SumOverGroupsTest {
@@ -22,20 +23,20 @@ class SumOverGroupsTest {
   }
 
   @Test
-  void errorsFromDifferentBlocksAddInSquares() {
+  void oneSkippedBatchMayHoldSomeOfEveryGroup() {
     for (int group = 0; group < 4; group++) {
       addGroup(inReplicate(group, 1));
     }
 
-    assertThat(arm()).isBetween(2 * ARM, 2.1 * ARM);
+    assertThat(arm()).isEqualTo(4 * ARM);
   }
 
   @Test
-  void errorsThatSeemToCancelAreTakenAsIndependent() {
-    addGroup(inReplicate(0, 1));
-    addGroup(inReplicate(0, -1));
+  void overManyWindowsErrorsThatSeemToCancelAreTakenAsNearlyIndependent() {
+    addGroup(DoubleStream.generate(() -> inReplicate(0, 1)).limit(400).toArray());
+    addGroup(DoubleStream.generate(() -> inReplicate(0, -1)).limit(400).toArray());
 
-    assertThat(arm()).isBetween(1.41 * ARM, 1.42 * ARM);
+    assertThat(arm()).isBetween(1.41 * 20 * ARM, 1.45 * 20 * ARM);
   }
 
   @Test

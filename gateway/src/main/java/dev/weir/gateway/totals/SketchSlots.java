@@ -87,6 +87,24 @@ public final class SketchSlots {
       add(slot -> piece.sketch(row, slot));
     }
 
+    /** The same, and raises a group's hidden runs, one for each sketch, to those of the row. */
+    void add(ShardContribution piece, int row, double[] hidden, int first) {
+      add(
+          slot -> {
+            Optional<Sketch> its = piece.sketch(row, slot);
+            int at = first + sketchOfSlot[slot];
+            hidden[at] = Math.max(hidden[at], its.map(Sketch::hiddenAllowance).orElse(0.0));
+            return its;
+          });
+    }
+
+    /** Takes those runs added up over its groups, once it has all of them. */
+    void allowForHiddenInEachGroup(double[] events) {
+      for (int number = 0; number < sketches.length; number++) {
+        sketches[number].allowForHiddenInEachGroup(events[number]);
+      }
+    }
+
     void add(IntFunction<Optional<Sketch>> bySlot) {
       for (int number = 0; number < sketches.length; number++) {
         bySlot.apply(slotOfSketch[number]).ifPresent(sketches[number]::merge);

@@ -52,6 +52,9 @@ public final class TotalsAccumulator {
   /** By the key of a total, since sketches merge alike over time and over groups. */
   private final Map<GroupKeyValues, SketchSlots.Merged> sketchesByKey = new HashMap<>();
 
+  /** By group and sketch, the longest run that any of its windows may hide. */
+  private double[] hiddenByGroup = {};
+
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
 
@@ -80,6 +83,7 @@ public final class TotalsAccumulator {
     final SumOverGroups bounded;
     final double[] open;
     final double[] peaks;
+    final double[] hidden;
     final SketchSlots.Merged sketches;
     UnlistedAllowance owed;
 
@@ -90,6 +94,7 @@ public final class TotalsAccumulator {
       open = rules.zero();
       sketches = rules.sketches().none();
       peaks = rules.noCeilings();
+      hidden = new double[rules.sketches().size()];
     }
   }
 
@@ -123,6 +128,7 @@ public final class TotalsAccumulator {
     copy.boundedByGroup.addAll(0, boundedByGroup.copyOf(0, numbers.size() * rules.slots()));
     copy.openByGroup.addAll(0, openByGroup.copyOf(0, numbers.size() * rules.slots()));
     copy.peaksByGroup = peaksByGroup.clone();
+    copy.hiddenByGroup = hiddenByGroup.clone();
     copy.owedByGroup.addAll(owedByGroup);
     copy.keyByGroup.addAll(keyByGroup);
     replicatesByGroup.forEach(its -> copy.replicatesByGroup.add(its == null ? null : its.clone()));
@@ -190,7 +196,8 @@ public final class TotalsAccumulator {
       System.arraycopy(peaks, 0, peaksByGroup, first, peaks.length);
       totals.addAll(first, sums);
       if (rules.sketches().size() > 0) {
-        sketchesOf(keyByGroup.get(group)).add(piece, row);
+        sketchesOf(keyByGroup.get(group))
+            .add(piece, row, hiddenByGroup, group * rules.sketches().size());
       }
     }
   }
@@ -218,6 +225,7 @@ public final class TotalsAccumulator {
     boundedByGroup.reserve(places);
     openByGroup.reserve(places);
     peaksByGroup = FlatArrays.reserve(peaksByGroup, places);
+    hiddenByGroup = FlatArrays.reserve(hiddenByGroup, numbers.size() * rules.sketches().size());
   }
 
   private void addUnlisted(List<ShardContribution> shards) {
@@ -316,6 +324,8 @@ public final class TotalsAccumulator {
       total.bounded.add(boundedByGroup.copyOf(first, slots), replicatesByGroup.get(group));
       BoundAccumulator.addGroup(total.open, openByGroup.copyOf(first, slots));
       BoundAccumulator.addAll(total.peaks, Arrays.copyOfRange(peaksByGroup, first, first + slots));
+      Arrays.setAll(
+          total.hidden, n -> total.hidden[n] + hiddenByGroup[group * total.hidden.length + n]);
     }
     sketchesByKey.forEach((key, its) -> byKey.get(key).sketches.add(its));
   }
@@ -326,6 +336,7 @@ public final class TotalsAccumulator {
   }
 
   private GroupTotal finish(Parts parts) {
+    parts.sketches.allowForHiddenInEachGroup(parts.hidden);
     double[] sums = parts.bounded.sums();
     BoundAccumulator.addAll(sums, parts.open);
     UnlistedAllowance owed = disclosed(parts.owed);

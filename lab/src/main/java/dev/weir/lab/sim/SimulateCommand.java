@@ -12,6 +12,7 @@ import dev.weir.lab.sim.study.GatewayTotalsStudy;
 import dev.weir.lab.sim.study.HeavyTailsStudy;
 import dev.weir.lab.sim.study.LoadShedderStudy;
 import dev.weir.lab.sim.study.LongTailStudy;
+import dev.weir.lab.sim.study.LumpsStudy;
 import dev.weir.lab.sim.study.MutationStudy;
 import dev.weir.lab.sim.study.NodeLossStudy;
 import dev.weir.lab.sim.study.RealNodeBurstStudy;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Command;
       SkippingStudy.class,
       StrayStudy.class,
       LongTailStudy.class,
+      LumpsStudy.class,
       ReferenceWidthStudy.class,
       HeavyTailsStudy.class,
       UnreadInputStudy.class,

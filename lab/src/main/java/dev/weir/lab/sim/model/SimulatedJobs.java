@@ -136,6 +136,11 @@ public final class SimulatedJobs {
             + QUERY.formatted("means", 25, confidence, GROUP, "AVG(cost_micros) AS price"));
   }
 
+  /** One query of any measures, with a target that a group of some thousands of events can meet. */
+  public static Job measuring(String measures) {
+    return JobFile.parse(SCHEMA + QUERY.formatted("measures", 25, 95, GROUP, measures));
+  }
+
   /** Has a query of each name that the others use. */
   public static Job all() {
     return JobFile.parse(

@@ -4,13 +4,15 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.arrow.ArrowTable;
+import dev.weir.engine.merge.ResultParts;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.totals.GroupTotal;
+import dev.weir.kafka.BlockHeader;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** One pipeline's results, window after window, in real gateway stores, with the truth beside. */
 final class GatewayTotalsTrial {
@@ -113,8 +116,12 @@ final class GatewayTotalsTrial {
     List<Boolean> late = Collections.nCopies(job.queries().size(), false);
     long offset = (long) nth << Integer.SIZE;
     try {
-      for (byte[] json : ResultJson.records(job, 1, result, late)) {
-        parser.read(json, 0, json.length, offset++);
+      for (byte[] part : ResultParts.of(job, 1, result, late)) {
+        var record = new ConsumerRecord<byte[], byte[]>("results", 0, offset++, null, part);
+        if (ArrowTable.isStream(part)) {
+          BlockHeader.carrying(part, List.of()).forEach(record.headers()::add);
+        }
+        parser.read(record);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

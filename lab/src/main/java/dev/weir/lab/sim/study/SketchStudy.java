@@ -129,8 +129,8 @@ public final class SketchStudy extends Study {
         read(values, trial.keep, random, sketches.get(group));
       }
       if (trial.keep < 1) {
-        SkippedRuns runs = new SkippedRuns(sketches);
-        sketches.forEach(sketch -> runs.allowFor(sketch, Bound.exact(trial.events)));
+        SkippedRuns runs = new SkippedRuns(sketches, (1 - trial.keep) * trial.events / ranges);
+        sketches.forEach(sketch -> runs.allowFor(sketch, Bound.exact(trial.events), size -> 0));
       }
       for (int group = 0; group < groups; group++) {
         judge(sketches.get(group), items.get(group), scores);

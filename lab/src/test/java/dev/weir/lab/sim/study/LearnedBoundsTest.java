@@ -14,7 +14,6 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
-import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.PackedBatch;
@@ -101,20 +100,15 @@ class LearnedBoundsTest {
   }
 
   @Test
-  void aWindowOfTheMethodBeforeIsReplayedWithTheReplicatesThatItHad() {
+  void aWindowThatSkippedUnderAnOlderMethodIsNotReplayed() {
     readCalmWindows(ofCampaigns(4, 4));
     Merger.Draft draft = skipInPartitionOne();
-    Bound latest = spend(draft.result(), 4);
-    Bound older = spend(replayed(draft, MergeDecision.METHOD_WITH_STRAYS), 4);
 
-    assertThat(replayed(draft, MergeDecision.METHOD)).isEqualTo(draft.result());
-    assertThat(older).usingRecursiveComparison().ignoringFields("replicates").isEqualTo(latest);
-    assertThat(List.of(older.replicates(), latest.replicates()))
-        .as("If these digits move, raise MergeDecision.METHOD")
-        .containsExactly(2444345824153345d, 2542444755687474d);
+    assertThat(storedAs(draft, MergeDecision.METHOD).canBeReplayed()).isTrue();
+    assertThat(storedAs(draft, MergeDecision.METHOD_WITH_LUMPS - 1).canBeReplayed()).isFalse();
   }
 
-  private Result replayed(Merger.Draft draft, int method) {
+  private MergeDecision storedAs(Merger.Draft draft, int method) {
     MergeDecision made = merger.decide(draft, 0);
     var stored =
         new MergeDecision(
@@ -128,11 +122,7 @@ class LearnedBoundsTest {
             made.priorEvidence(),
             made.past(),
             made.late());
-    MergeDecision read = MergeDecision.parse(stored.toBytes()).orElseThrow();
-    assertThat(read.canBeReplayed()).isTrue();
-    WindowSums sums =
-        WindowSums.of(compiled, read.partials().stream().map(received::get).toList(), read);
-    return ResultBuilder.result(compiled, read.windowMs(), 0, sums, read.priorEvidence());
+    return MergeDecision.parse(stored.toBytes()).orElseThrow();
   }
 
   private Merger.Draft readWithARunOf(int blocks, double keep) {

@@ -1,0 +1,53 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.BlockVarianceEstimator;
+import dev.weir.core.estimate.SkippedSumEstimate;
+import java.util.BitSet;
+
+/**
+ * Finds the most that one block held of <i>lone</i> groups: those that were seen in so few blocks
+ * that another draw could have left them with no row. No row's bound covers such a lump when it is
+ * skipped, so totals must allow for it apart. An instance is for one sum in one window.
+ */
+final class LoneGroupLumps {
+
+  /** Many lone groups share a block by chance. They are a lump from this many deviations. */
+  private static final double BEYOND_CHANCE = 4;
+
+  private final SampledBlockLayout samples;
+
+  // By slot, over the lone groups.
+  private final double[] residuals;
+  private final double[] squares;
+
+  private double largestOfOneGroup;
+
+  LoneGroupLumps(SampledBlockLayout samples) {
+    this.samples = samples;
+    residuals = new double[samples.slots()];
+    squares = new double[residuals.length];
+  }
+
+  /** Adds a lone group, with the residuals that it left in the slots of some series. */
+  void add(SkippedSumEstimate group, double[] slots, BitSet series) {
+    largestOfOneGroup = Math.max(largestOfOneGroup, group.highest());
+    for (int n = series.nextSetBit(0); n >= 0; n = series.nextSetBit(n + 1)) {
+      BlockVarianceEstimator blocks = samples.get(n);
+      for (int slot = blocks.firstSlot(); slot < blocks.endSlot(); slot++) {
+        residuals[slot] += slots[slot];
+        squares[slot] += slots[slot] * slots[slot];
+      }
+    }
+  }
+
+  /** What the largest lump is worth, whether it is one group's or is shared by many. */
+  double largest() {
+    double largest = largestOfOneGroup;
+    for (int slot = 0; slot < residuals.length; slot++) {
+      if (residuals[slot] > BEYOND_CHANCE * Math.sqrt(squares[slot])) {
+        largest = Math.max(largest, residuals[slot]);
+      }
+    }
+    return largest;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.weir.lab.sim.study;
+
+import dev.weir.lab.sim.model.PackedEvent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Steady events with spread keys, and lumps of other events, each in one batch of one partition.
+ *
+ * @param lumps those of one window
+ * @param ranges in which each partition of a window is sampled
+ */
+record LumpyTraffic(
+    String name,
+    ToLongFunction<SplittableRandom> steady,
+    Function<SplittableRandom, Stream<long[]>> lumps,
+    int ranges) {
+
+  static final int PARTITIONS = 4;
+  private static final int BATCH_EVENTS = 50;
+
+  static final List<LumpyTraffic> ALL =
+      List.of(
+          new LumpyTraffic("no-lumps", LumpyTraffic::any, r -> Stream.empty()),
+          new LumpyTraffic(
+              "lingering-clicks",
+              r -> r.nextInt(30) == 0 ? click(r) : PackedEvent.withCost(any(r), 0),
+              r -> lumps(1, 150, r, LumpyTraffic::click)),
+          new LumpyTraffic(
+              "four-lingering-servers",
+              r -> r.nextInt(30) == 0 ? click(r) : any(r),
+              r -> lumps(4, 40, r, LumpyTraffic::click)),
+          new LumpyTraffic(
+              "lingering-timeouts",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> lumps(1, 67, r, LumpyTraffic::timeout)),
+          new LumpyTraffic(
+              "timeouts-in-long-ranges",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> lumps(1, 480, r, LumpyTraffic::timeout),
+              10),
+          new LumpyTraffic(
+              "one-group-times-out",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> lumps(1, 100, r, same -> event(0, 0, 150_000))),
+          new LumpyTraffic(
+              "four-slow-hosts",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> lumps(4, 110, r, LumpyTraffic::timeout)),
+          new LumpyTraffic(
+              "a-dear-batch-now-and-then",
+              LumpyTraffic::any,
+              r -> lumps(r.nextInt(5) == 0 ? 1 : 0, 60, r, LumpyTraffic::dear)),
+          new LumpyTraffic(
+              "one-region-lingers",
+              LumpyTraffic::any,
+              r -> lumps(2, 100, r, same -> event(r.nextInt(25), 3, 3 * price(r)))),
+          new LumpyTraffic(
+              "groups-only-in-a-batch",
+              LumpyTraffic::any,
+              r -> lumps(1, 100, r, same -> event(r.nextInt(2000), 5, 20 * price(r)))),
+          new LumpyTraffic(
+              "bursty-campaigns",
+              r ->
+                  r.nextInt(10) == 0
+                      ? event(100 + r.nextInt(150), 1 + r.nextInt(7), price(r))
+                      : event(100 + r.nextInt(50), 0, price(r)),
+              r -> bursts(60, 2, 60, r)),
+          new LumpyTraffic("one-bursty-campaign", LumpyTraffic::ofOthers, r -> bursts(1, 1, 80, r)),
+          new LumpyTraffic("bursts-over-a-trickle", LumpyTraffic::any, r -> bursts(25, 4, 120, r)));
+
+  LumpyTraffic(
+      String name,
+      ToLongFunction<SplittableRandom> steady,
+      Function<SplittableRandom, Stream<long[]>> lumps) {
+    this(name, steady, lumps, 50);
+  }
+
+  /** A window's events, by partition and batch. */
+  long[][][] window(SplittableRandom random) {
+    long[][][] batches = new long[PARTITIONS][WindowPopulation.BATCHES][];
+    for (long[][] partition : batches) {
+      Arrays.setAll(partition, batch -> events(BATCH_EVENTS, random, steady));
+    }
+    for (long[] lump : lumps.apply(random).toList()) {
+      long[][] partition = batches[random.nextInt(PARTITIONS)];
+      int batch = random.nextInt(partition.length);
+      partition[batch] =
+          LongStream.concat(LongStream.of(partition[batch]), LongStream.of(lump)).toArray();
+    }
+    return batches;
+  }
+
+  /** Each of the first campaigns spends in one go, in one of so many windows. */
+  private static Stream<long[]> bursts(
+      int campaigns, int windows, int events, SplittableRandom random) {
+    return IntStream.range(0, campaigns)
+        .filter(campaign -> random.nextInt(windows) == 0)
+        .mapToObj(campaign -> events(events, random, r -> event(campaign, 0, price(r))));
+  }
+
+  private static Stream<long[]> lumps(
+      int count, int events, SplittableRandom random, ToLongFunction<SplittableRandom> event) {
+    return IntStream.range(0, count).mapToObj(lump -> events(events, random, event));
+  }
+
+  private static long[] events(
+      int count, SplittableRandom random, ToLongFunction<SplittableRandom> event) {
+    long[] events = new long[count];
+    Arrays.setAll(events, i -> event.applyAsLong(random));
+    return events;
+  }
+
+  private static long any(SplittableRandom random) {
+    return event(random.nextInt(25), random.nextInt(4), price(random));
+  }
+
+  private static long ofOthers(SplittableRandom random) {
+    return event(1 + random.nextInt(4), random.nextInt(4), price(random));
+  }
+
+  private static long click(SplittableRandom random) {
+    return PackedEvent.asClick(any(random));
+  }
+
+  private static long dear(SplittableRandom random) {
+    return PackedEvent.withCost(any(random), 50 * price(random));
+  }
+
+  private static long timeout(SplittableRandom random) {
+    return event(random.nextInt(8), 0, 150_000);
+  }
+
+  private static long price(SplittableRandom random) {
+    return (long) (2000 * Math.exp(0.4 * Math.min(5, random.nextGaussian())));
+  }
+
+  private static long event(int campaign, int region, long cost) {
+    return PackedEvent.withCost(PackedEvent.withGroup(0, campaign, region), cost);
+  }
+}
