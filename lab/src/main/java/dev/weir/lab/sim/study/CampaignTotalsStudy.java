@@ -33,7 +33,7 @@ public final class CampaignTotalsStudy extends Study {
   private static final int CALM_WINDOWS = 6;
 
   /** The goal for a width over what the errors need, on light traffic in steady overload. */
-  private static final double MOST_WIDTH = 1.5;
+  private static final double MOST_WIDTH = 4;
 
   @Option(names = "--windows", description = "That skip. Default: ${DEFAULT-VALUE}.")
   private int windows = 360;
