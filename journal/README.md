@@ -192,10 +192,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`weir apply` refused the file that its job already had](bug-apply-own-file.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
 - [An Avro schema with a hyphen in its namespace could not be read](bug-avro-names.md)
+- [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](bug-bare-avro-beside-registry.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
+- [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
 - [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
+- [Totals ran across a field's move to another header (VALUES-11)](bug-changed-header.md)
 - [One broker's clock was ahead for a moment](bug-clock-ahead.md)
 - [A node ended itself when its clock jumped](bug-clock-jump-ends-node.md)
 - [Campaign ids with one hash code stopped all results (PACING-1)](bug-colliding-names.md)
@@ -206,6 +209,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
 - [Two composers fenced each other for ever (COMPOSE-3)](bug-composers-fence-each-other.md)
 - [Replay gave other composed bounds after a change of job in mid-upgrade](bug-composers-method.md)
+- [`SUM(seconds / 3600.0)` rounded each event (VALUES-14)](bug-constant-divisor.md)
+- [A filtered sum of a union's constant was 0 over no events (VALUES-16, TABLES-22)](bug-constant-sum-of-nothing.md)
+- [A CSV's `12.000` was 12, and `46085.5` a time in 1970 (VALUES-10)](bug-csv-points-and-days.md)
 - [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
 - [By arrival, windows whose cuts and input were both lost were recounted as exact zeros](bug-cuts-remade-in-deleted-input.md)
 - [`TIMESTAMPDIFF` from a `DATE` gave 91 billion days, and a `TIME` hid its milliseconds](bug-dates-among-times.md)
@@ -214,6 +220,15 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A deeply nested Protobuf schema ended the node](bug-deep-schema.md)
 - [By arrival, input that was deleted before it was cut was billed as nothing](bug-deleted-while-uncut.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
+- [An empty `StringValue` was null (VALUES-15)](bug-empty-string-wrapper.md)
+- [One branch's field voided another source's events (VALUES-8, TABLES-19)](bug-field-of-another-branch.md)
+- [A float's value depended on the JDK (VALUES-12)](bug-float-by-java.md)
+- [`JOIN` ignored a view with its table's name (VALUES-5)](bug-joined-view.md)
+- [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
+- [Through a view, a nested field was read as a top-level one (VALUES-4)](bug-nested-name-in-view.md)
+- [`null_if: [-1]` missed `-1.0` (VALUES-3)](bug-null-if-by-value.md)
+- [Retention deleted a test's record (J-79)](bug-record-from-1970.md)
+- [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](bug-shorter-key.md)
 - [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
 - [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1)](bug-compacted-table-row.md)
 - [`weir doctor` asked for the example's topic](bug-doctor-asked-for-the-example.md)
@@ -355,6 +370,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Totals took numbers and times in groups for text](bug-typed-group-values.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - [`WHERE` did not guard an expression in a lookup's `ON`](bug-unguarded-lookup-key.md)
+- [A union's column was published under another's name (VALUES-17)](bug-union-column-name.md)
+- [The group `''` vanished over a `UNION ALL` (VALUES-1)](bug-union-empty-group.md)
+- [An outer guard did not reach a branch of a `UNION ALL` (VALUES-9)](bug-union-guard.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
 - [A recount's partial in another layout ended the node](bug-unreadable-recount-partial.md)
@@ -365,6 +383,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`weir verify` took a record over 16 MiB for valid (INPUT-1)](bug-verify-long-record.md)
 - [`verify` failed right results over schemas that nodes could read (KNOWN-26)](bug-verify-schemas.md)
 - [A version whose ledger was lost after its last commit never finished](bug-version-never-finished.md)
+- [A view with a source's name was ignored, or seen too early (VALUES-2)](bug-view-scopes.md)
 - [A job with a very long CASE again no longer ran after an upgrade](bug-widening-outgrows-a-method.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
