@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -122,16 +123,14 @@ final class Site implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     try (Admin admin = kafka.admin()) {
       NewTopic topic = new NewTopic(input(), partitions, (short) 1);
-      // Verify and replay need all of it, and a slow machine is loaded for longer. Some tests
-      // stamp records in the far past, which retention by age would delete within seconds.
-      topic.configs(
-          Map.of(
-              "message.timestamp.type",
-              timestampType,
-              "retention.bytes",
-              "-1",
-              "retention.ms",
-              "-1"));
+      // Verify and replay need all of it, and a slow machine is loaded for longer.
+      var settings =
+          new HashMap<>(Map.of("message.timestamp.type", timestampType, "retention.bytes", "-1"));
+      if (timestampType.equals("CreateTime")) {
+        // Retention by age would soon delete a record that a test stamps in the far past.
+        settings.put("retention.ms", "-1");
+      }
+      topic.configs(settings);
       admin.createTopics(List.of(topic)).all().get();
     }
   }
