@@ -227,6 +227,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
 - [Through a view, a nested field was read as a top-level one (VALUES-4)](bug-nested-name-in-view.md)
 - [`null_if: [-1]` missed `-1.0` (VALUES-3)](bug-null-if-by-value.md)
+- [Polars cannot open a block with a null group (BLOCKS-1)](bug-null-index-in-blocks.md)
 - [Retention deleted a test's record (J-79)](bug-record-from-1970.md)
 - [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](bug-shorter-key.md)
 - [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
@@ -358,6 +359,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
 - [After a suspension, old totals were not `stale`](bug-suspended-machine.md)
 - [A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)](bug-swamped-admin-client.md)
+- [`weir tail` leaves out added shards (TAIL-1)](bug-tail-raised-shards.md)
 - [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
