@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Adds panes into the windows of all a job's composed queries. It takes them in order, so that the
@@ -183,11 +184,17 @@ public final class Composer {
 
   /** Like {@link #add(List)}, but builds only the windows that are wanted. */
   public List<ComposedWindow> add(List<PaneResult> panes, Demand demand) {
+    return add(panes, UnaryOperator.identity(), demand);
+  }
+
+  /** The same for panes that may lack their rows. It holds only one shard's of those at a time. */
+  List<ComposedWindow> add(
+      List<PaneResult> panes, UnaryOperator<PaneResult> withRows, Demand demand) {
     long paneMs = nextPaneMs();
     nextPaneMs = paneMs + version.compiled().job().windowLengthMs();
     List<ComposedWindow> closed = new ArrayList<>();
     for (QueryComposer query : queries.values()) {
-      query.add(paneMs, panes);
+      query.add(paneMs, panes, withRows);
       closed.addAll(query.close(nextPaneMs, demand));
       if (hasNoSuccessor(query)) {
         closed.addAll(query.closeForGood(nextPaneMs, demand));

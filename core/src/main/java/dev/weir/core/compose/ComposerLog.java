@@ -35,6 +35,9 @@ public interface ComposerLog extends FencedLog {
   /** Begins to deliver a feed, or goes back in it. */
   void readFrom(int feed, long offset);
 
+  /** Reads the first whole message from an offset of a feed on. Deliveries go on as they were. */
+  Optional<byte[]> messageAt(int feed, long offset);
+
   /** Pauses or resumes the delivery of a feed. */
   void hold(int feed, boolean hold);
 

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /**
  * Runs a {@link Composer}, and publishes each of its windows exactly once. Every replica adds every
@@ -241,7 +242,7 @@ public final class ComposerReplica {
 
   private void begin(Composer restored, List<Long> offsets) {
     composer = restored;
-    assembler = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes(), setup.lanes());
+    assembler = new PaneAssembler(setup, offsets);
   }
 
   private boolean canBeSaved() {
@@ -299,9 +300,29 @@ public final class ComposerReplica {
     bytesUntilSnapshot -= assembler.bytesOfNext();
     inHandClosedMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
     long beganMs = log.nowMs();
-    inHand = composer.add(next.get(), this::isWanted);
+    add(next.get());
     patience.built(beganMs, log.nowMs());
     return true;
+  }
+
+  /** If the log fails with a pane half added, the next step begins again from the snapshot. */
+  private void add(List<PaneResult> panes) {
+    UnaryOperator<PaneResult> withRows =
+        assembler.isGone()
+            ? UnaryOperator.identity()
+            : pane -> assembler.withRows(pane, log).orElseThrow(PaneDeletedException::new);
+    Composer adding = composer;
+    composer = null;
+    try {
+      inHand = adding.add(panes, withRows, this::isWanted);
+      composer = adding;
+    } catch (PaneDeletedException e) {
+      // Next time it is found to be lost before any of it is added.
+    }
+  }
+
+  private static final class PaneDeletedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /** Reads the next pane from the input, unless all the windows that draw on it are published. */

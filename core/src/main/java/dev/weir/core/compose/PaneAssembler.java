@@ -12,6 +12,10 @@ import java.util.stream.IntStream;
 /**
  * Gathers every shard's result for one pane after another. It reads numbered <i>feeds</i>: each
  * shard's panes and then, for a composer of recounts, each shard's recounted panes.
+ *
+ * <p>Each shard's pane fitted the node that made it, but all of them together need not fit this
+ * one. So a pane that is longer than its share stays in the log, and is read from there, alone,
+ * whenever its rows are needed.
  */
 final class PaneAssembler {
 
@@ -33,19 +37,23 @@ final class PaneAssembler {
   private boolean isGone;
 
   /** The feeds are read from these offsets on. */
-  PaneAssembler(int shards, List<Long> offsets, long mostBytes, Lanes lanes) {
-    this.lanes = lanes;
-    this.shards = shards;
+  PaneAssembler(ComposerReplica.Setup setup, List<Long> offsets) {
+    lanes = setup.lanes();
+    shards = setup.shards();
     active = shards;
-
-    offsets.forEach(from -> feeds.add(new PaneReorderBuffer(mostBytes / offsets.size(), from)));
+    long bufferBytes = setup.bufferBytes() / offsets.size();
+    long paneBytes = setup.roomBytes() / offsets.size();
+    offsets.forEach(from -> feeds.add(new PaneReorderBuffer(bufferBytes, paneBytes, from)));
   }
 
   void accept(int feed, long offset, byte[] record) {
     feeds.get(feed).accept(offset, record);
   }
 
-  /** The next pane, once every shard's is there or is known to be lost. */
+  /**
+   * The next pane, once every shard's is there or is known to be lost. Long ones lack their rows,
+   * which {@link #withRows} gives.
+   */
   Optional<List<PaneResult>> next(ComposerLog log) {
     isGone = false;
     if (active > shards) {
@@ -56,29 +64,48 @@ final class PaneAssembler {
     if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
       return Optional.empty();
     }
-    if (feeds.size() == shards || compiled.job().recounts() == Job.Recounts.OFF) {
+    if (!awaitsRecounts()) {
       PaneResult[] parsed = new PaneResult[active];
-      lanes.run(active, shard -> parsed[shard] = paneIn(shard));
+      boolean readsLog = IntStream.range(0, active).anyMatch(this::staysInLog);
+      (readsLog ? Lanes.ONE : lanes).run(active, shard -> parsed[shard] = paneIn(shard, log));
       return Optional.of(List.of(parsed));
     }
     if (originals.stream().anyMatch(PaneReorderBuffer::hasLostWanted)) {
       isGone = !hasExpired;
       return unrecountable(UnrecountableReason.NO_DECISION);
     }
-    int[] exact =
-        IntStream.range(0, active)
-            .map(s -> feeds.get(s).wanted().orElseThrow().need() == Need.NONE ? s : shards + s)
-            .toArray();
+    int[] exact = IntStream.range(0, active).map(this::feedOf).toArray();
     int[] awaited =
         IntStream.of(exact).filter(feed -> feeds.get(feed).wanted().isEmpty()).toArray();
     if (awaited.length == 0) {
-      return Optional.of(IntStream.of(exact).mapToObj(this::exactPaneIn).toList());
+      return Optional.of(IntStream.of(exact).mapToObj(feed -> exactPaneIn(feed, log)).toList());
     }
     isGone =
         !hasExpired && IntStream.of(awaited).anyMatch(feed -> log.hasPassedRecount(feed, paneMs));
     return isGone || hasExpired
         ? unrecountable(UnrecountableReason.INPUT_DELETED)
         : Optional.empty();
+  }
+
+  private boolean awaitsRecounts() {
+    return feeds.size() > shards && compiled.job().recounts() != Job.Recounts.OFF;
+  }
+
+  private int feedOf(int shard) {
+    Need need = feeds.get(shard).wanted().map(PaneMessage::need).orElse(Need.NONE);
+    return awaitsRecounts() && need != Need.NONE ? shards + shard : shard;
+  }
+
+  private boolean staysInLog(int feed) {
+    return feeds.get(feed).wanted().filter(PaneMessage::isOnlyHeader).isPresent();
+  }
+
+  /** The whole of a pane that {@link #next} gave. Empty if the log has deleted it since. */
+  Optional<PaneResult> withRows(PaneResult pane, ComposerLog log) {
+    int feed = feedOf(pane.result().shard());
+    return staysInLog(feed)
+        ? read(feed, feeds.get(feed).at(paneMs).orElseThrow(), log)
+        : Optional.of(pane);
   }
 
   /** Whether {@link #next} gave only a stand-in, for a pane that the input may still yield. */
@@ -90,8 +117,8 @@ final class PaneAssembler {
    * A result that was exact is short if the next one follows stragglers. That one is not waited
    * for, since stragglers can come after any wait.
    */
-  private PaneResult exactPaneIn(int feed) {
-    PaneResult pane = paneIn(feed);
+  private PaneResult exactPaneIn(int feed, ComposerLog log) {
+    PaneResult pane = paneIn(feed, log);
     Optional<UnrecountableReason> afterStragglers =
         Optional.of(UnrecountableReason.AFTER_STRAGGLERS);
     boolean isShort =
@@ -99,19 +126,30 @@ final class PaneAssembler {
             && feeds
                 .get(feed)
                 .at(paneMs + compiled.job().windowLengthMs())
-                .filter(next -> next.need() == Need.OPEN)
-                .flatMap(next -> next.pane(compiled))
+                .filter(next -> next.message().need() == Need.OPEN)
+                .flatMap(next -> read(feed, next, log))
                 .filter(next -> next.obstacle().equals(afterStragglers))
                 .isPresent();
     return isShort ? new PaneResult(pane.result(), false, afterStragglers) : pane;
   }
 
-  private PaneResult paneIn(int feed) {
+  private PaneResult paneIn(int feed, ComposerLog log) {
     return feeds
         .get(feed)
-        .wanted()
-        .flatMap(message -> message.pane(compiled))
+        .at(paneMs)
+        .flatMap(held -> read(feed, held, log))
+        .map(pane -> staysInLog(feed) ? pane.withoutRows() : pane)
         .orElseGet(() -> PaneResult.lost(paneMs, feed % shards));
+  }
+
+  private Optional<PaneResult> read(int feed, PaneReorderBuffer.Held held, ComposerLog log) {
+    Optional<PaneMessage> whole =
+        held.message().isOnlyHeader()
+            ? log.messageAt(feed, held.offset()).flatMap(PaneMessage::parse)
+            : Optional.of(held.message());
+    return whole
+        .filter(message -> message.paneMs() == held.message().paneMs())
+        .flatMap(message -> message.pane(compiled));
   }
 
   private Optional<List<PaneResult>> unrecountable(UnrecountableReason why) {

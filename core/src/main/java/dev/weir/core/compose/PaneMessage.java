@@ -22,9 +22,18 @@ public final class PaneMessage {
   private final long paneMs;
   private final Need need;
   private final long settledBeforeMs;
+  private final int bytes;
+
+  /** Null if only the header was read. */
   private final byte[] pane;
 
   private PaneMessage(long versionMs, long paneMs, Need need, long settledBeforeMs, byte[] pane) {
+    this(versionMs, paneMs, need, settledBeforeMs, pane.length, pane);
+  }
+
+  private PaneMessage(
+      long versionMs, long paneMs, Need need, long settledBeforeMs, int bytes, byte[] pane) {
+    this.bytes = bytes;
     this.versionMs = versionMs;
     this.paneMs = paneMs;
     this.need = need;
@@ -85,7 +94,11 @@ public final class PaneMessage {
   }
 
   int bytes() {
-    return pane.length;
+    return bytes;
+  }
+
+  boolean isOnlyHeader() {
+    return pane == null;
   }
 
   public Optional<PaneResult> pane(CompiledJob compiled) {
@@ -108,5 +121,24 @@ public final class PaneMessage {
                     new PaneMessage(
                         in.number(), in.number(), Need.valueOf(in.text()), in.number(), in.bytes()))
                 : null);
+  }
+
+  /** The header alone, from the beginning of a message. */
+  static Optional<PaneMessage> parseHeader(byte[] beginning) {
+    WireReader in = new WireReader(beginning);
+    try {
+      return in.number() == VERSION
+          ? Optional.of(
+              new PaneMessage(
+                  in.number(),
+                  in.number(),
+                  Need.valueOf(in.text()),
+                  in.number(),
+                  in.integer(),
+                  null))
+          : Optional.empty();
+    } catch (RuntimeException malformed) {
+      return Optional.empty();
+    }
   }
 }

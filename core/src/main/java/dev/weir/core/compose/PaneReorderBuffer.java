@@ -11,14 +11,15 @@ import java.util.TreeMap;
 /**
  * Puts the panes of one partition in order. After an outage a merger publishes the live pane before
  * its backlog, so the one that is wanted next may be far down the partition. When the buffer is
- * full it lets go of the latest panes, and reads them again when their turn comes.
+ * full it lets go of the latest panes, and reads them again when their turn comes. Of a very long
+ * pane it holds only the header.
  */
 final class PaneReorderBuffer {
 
   private static final int BYTES_PER_ENTRY = 200;
   private static final long NONE = Long.MAX_VALUE;
 
-  private record Held(long offset, PaneMessage message) {
+  record Held(long offset, PaneMessage message) {
 
     int bytes() {
       return BYTES_PER_ENTRY + message.bytes();
@@ -26,8 +27,9 @@ final class PaneReorderBuffer {
   }
 
   private final long mostBytes;
+  private final long longestPaneBytes;
   private final NavigableMap<Long, Held> held = new TreeMap<>();
-  private MessageFragments fragments = new MessageFragments();
+  private MessageFragments fragments;
   private long bytes;
   private long nextOffset;
   private long wantedMs;
@@ -40,7 +42,9 @@ final class PaneReorderBuffer {
   private long releasedPaneMs = NONE;
   private long releasedOffset = NONE;
 
-  PaneReorderBuffer(long mostBytes, long fromOffset) {
+  PaneReorderBuffer(long mostBytes, long longestPaneBytes, long fromOffset) {
+    this.longestPaneBytes = longestPaneBytes;
+    fragments = new MessageFragments(longestPaneBytes);
     this.mostBytes = mostBytes;
 
     nextOffset = fromOffset;
@@ -49,7 +53,10 @@ final class PaneReorderBuffer {
   /** Takes the partition's next record. */
   void accept(long offset, byte[] record) {
     nextOffset = offset + 1;
-    fragments.join(record, offset).flatMap(PaneMessage::parse).ifPresent(this::hold);
+    fragments
+        .join(record, offset)
+        .flatMap(fragments.isCutShort() ? PaneMessage::parseHeader : PaneMessage::parse)
+        .ifPresent(this::hold);
   }
 
   private void hold(PaneMessage message) {
@@ -71,14 +78,13 @@ final class PaneReorderBuffer {
    * that the composer has not yet heard of.
    */
   Optional<PaneMessage> wanted() {
-    return at(wantedMs);
+    return at(wantedMs).map(Held::message);
   }
 
   /** The pane that starts at a time, if it has come and is of the wanted one's version. */
-  Optional<PaneMessage> at(long paneMs) {
+  Optional<Held> at(long paneMs) {
     return Optional.ofNullable(held.get(paneMs))
-        .map(Held::message)
-        .filter(message -> message.versionMs() == wantedVersionMs);
+        .filter(pane -> pane.message().versionMs() == wantedVersionMs);
   }
 
   /** Notes that the wanted pane's version will send nothing that has not been read. */
@@ -114,7 +120,7 @@ final class PaneReorderBuffer {
     releasedPaneMs = NONE;
     releasedOffset = NONE;
     settledBeforeMs.clear();
-    fragments = new MessageFragments();
+    fragments = new MessageFragments(longestPaneBytes);
     return OptionalLong.of(nextOffset);
   }
 

@@ -65,6 +65,14 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
         result.answers().stream().filter(a -> a.query().composition().isPresent()).toList());
   }
 
+  PaneResult withoutRows() {
+    List<Result.Answer> bare =
+        result.answers().stream()
+            .map(a -> new Result.Answer(a.query(), List.of(), a.unlisted(), a.reasons()))
+            .toList();
+    return new PaneResult(result.withAnswers(bare), recounted, obstacle);
+  }
+
   /** Empty if the pane is lost. */
   Optional<Result.Answer> answerTo(String query) {
     return result.answers().stream().filter(a -> a.query().name().equals(query)).findFirst();

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Adds panes into the {@linkplain SliceTotals slices} of one query, and slices into its windows. A
@@ -180,6 +181,10 @@ final class QueryComposer {
 
   /** Takes every shard's result for the next pane. */
   void add(long paneMs, List<PaneResult> ofAllShards) {
+    add(paneMs, ofAllShards, UnaryOperator.identity());
+  }
+
+  void add(long paneMs, List<PaneResult> ofAllShards, UnaryOperator<PaneResult> withRows) {
     overdue.addAll(closeBy(paneMs, any -> true));
     // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
@@ -187,7 +192,7 @@ final class QueryComposer {
             .filter(pane -> columns.compiled.mayHaveGroups(pane.result().shard()))
             .toList();
     PaneInputCounts counts = PaneInputCounts.of(columns, panes);
-    ShardPaneAnswer.of(columns, panes).forEach(answer -> add(paneMs, answer, counts));
+    ShardPaneAnswer.forEach(columns, panes, withRows, answer -> add(paneMs, answer, counts));
     filling.forEach(sliceMs -> slices.get(sliceMs).pack());
     filling.clear();
     history.add(paneMs, counts);

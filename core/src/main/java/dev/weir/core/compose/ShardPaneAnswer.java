@@ -13,6 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One shard's answer for one pane, and what it says of its errors and of groups without a row. */
@@ -43,17 +46,34 @@ final class ShardPaneAnswer {
     double[] sums = {};
   }
 
-  /** The answers of those shards that have one. */
-  static List<ShardPaneAnswer> of(PaneColumns columns, List<PaneResult> shards) {
+  /** Hands over the answers of those shards that have one, and holds one shard's rows at a time. */
+  static void forEach(
+      PaneColumns columns,
+      List<PaneResult> shards,
+      UnaryOperator<PaneResult> withRows,
+      Consumer<ShardPaneAnswer> receiver) {
+    String query = columns.query.name();
     Spreads spreads = new Spreads();
-    return shards.stream()
-        .flatMap(
-            pane ->
-                pane
-                    .answerTo(columns.query.name())
-                    .map(answer -> new ShardPaneAnswer(columns, pane.result(), answer, spreads))
-                    .stream())
-        .toList();
+    List<PaneResult> answering =
+        shards.stream().filter(pane -> pane.answerTo(query).isPresent()).toList();
+    Function<PaneResult, ShardPaneAnswer> open =
+        pane ->
+            new ShardPaneAnswer(
+                columns,
+                pane.result(),
+                withRows.apply(pane).answerTo(query).orElseThrow(),
+                spreads);
+    if (columns.hasSeveralSlotsInAWindow() || columns.spansShards) {
+      answering.stream()
+          .filter(pane -> hasSkipped(columns, pane.result()))
+          .map(open)
+          .forEach(ShardPaneAnswer::addSpreads);
+    }
+    answering.stream().map(open).forEach(receiver);
+  }
+
+  private static boolean hasSkipped(PaneColumns columns, Result result) {
+    return result.seenBy(columns.job, columns.query).eventsUnopened() > 0;
   }
 
   private ShardPaneAnswer(
@@ -63,7 +83,7 @@ final class ShardPaneAnswer {
     this.answer = answer;
     rows = PaneRowsCodec.columnsOf(answer.rows());
     shard = columns.spansShards ? 0 : result.shard();
-    skipped = result.seenBy(columns.job, columns.query).eventsUnopened() > 0;
+    skipped = hasSkipped(columns, result);
     hasWorstCase =
         answer.reasons().contains(Result.Reason.MISSING_INPUT)
             || (skipped && columns.job.bounds() == Job.Bounds.WORST_CASE)
@@ -79,9 +99,6 @@ final class ShardPaneAnswer {
     answer.absentParts().forEach(this::allowForAbsentPart);
     if (hasWorstCase && columns.hasSlotInStratum() && !columns.breakdown) {
       allowForOtherSlots();
-    }
-    if (skipped && (columns.hasSeveralSlotsInAWindow() || columns.spansShards)) {
-      addSpreads();
     }
   }
 

@@ -13,9 +13,23 @@ public final class MessageFragments {
 
   private static final int MOST_BYTES = 512 << 10;
 
+  /** How much is given of a message that is too long to join. */
+  private static final int BEGINNING_BYTES = 256;
+
+  private final long longestBytes;
   private ByteArrayOutputStream joined = new ByteArrayOutputStream();
+  private boolean isCutShort;
   private int expected;
   private long firstOffset;
+
+  public MessageFragments() {
+    this(Long.MAX_VALUE);
+  }
+
+  /** One that gives only the beginning of any message that is longer than this. */
+  public MessageFragments(long longestBytes) {
+    this.longestBytes = longestBytes;
+  }
 
   public static List<byte[]> split(byte[] message) {
     List<byte[]> fragments = new ArrayList<>();
@@ -37,11 +51,14 @@ public final class MessageFragments {
   private byte[] join(int index, boolean isLast, byte[] bytes, long offset) {
     if (index == 0) {
       joined.reset();
+      isCutShort = false;
       firstOffset = offset;
     } else if (index != expected) {
       return null;
     }
-    joined.writeBytes(bytes);
+    if (!isCutShort) {
+      append(bytes);
+    }
     expected = isLast ? 0 : index + 1;
     if (!isLast) {
       return null;
@@ -49,6 +66,21 @@ public final class MessageFragments {
     byte[] message = joined.toByteArray();
     joined = new ByteArrayOutputStream();
     return message;
+  }
+
+  private void append(byte[] bytes) {
+    joined.writeBytes(bytes);
+    isCutShort = joined.size() > longestBytes;
+    if (isCutShort) {
+      byte[] soFar = joined.toByteArray();
+      joined = new ByteArrayOutputStream();
+      joined.write(soFar, 0, Math.min(soFar.length, BEGINNING_BYTES));
+    }
+  }
+
+  /** Whether it gave only the beginning of the latest message. */
+  public boolean isCutShort() {
+    return isCutShort;
   }
 
   public boolean isInsideMessage() {

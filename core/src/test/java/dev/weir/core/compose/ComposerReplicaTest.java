@@ -40,6 +40,8 @@ class ComposerReplicaTest {
   private FaultyComposerLog.Topics topics;
   private CountingJob nextJob = job;
   private long bufferBytes = BUFFER_BYTES;
+  private long roomBytes = Composer.LEAST_ROOM_BYTES;
+  private String namePadding = "";
   private long changedMs = Long.MAX_VALUE;
   private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
   private final List<ComposerLedger> written = new ArrayList<>();
@@ -59,7 +61,7 @@ class ComposerReplicaTest {
                   : new JobVersions.Version(changedMs, Long.MAX_VALUE, nextJob.compiled);
       var setup =
           new ComposerReplica.Setup(
-              versions, SHARDS, ofRecounts, bufferBytes, Composer.LEAST_ROOM_BYTES, Lanes.ONE);
+              versions, SHARDS, ofRecounts, bufferBytes, roomBytes, Lanes.ONE);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this, shouldLead ? 1 : 2);
     }
 
@@ -94,7 +96,10 @@ class ComposerReplicaTest {
   private Result result(int pane, int shard, boolean exact) {
     Bound count = exact ? Bound.exact(pane) : new Bound(pane + 0.1, pane - 0.3, pane + 0.7);
     return job.result(
-        FIRST_PANE_MS + pane * PANE_MS, shard, List.of(shard + "a", shard + "b" + pane % 3), count);
+        FIRST_PANE_MS + pane * PANE_MS,
+        shard,
+        List.of(shard + "a" + namePadding, shard + "b" + pane % 3),
+        count);
   }
 
   /** Publishes a pane as a merger does. One that is not kept has been deleted since. */
@@ -147,6 +152,31 @@ class ComposerReplicaTest {
       fenced += topics.fenced;
     }
     assertThat(fenced).isPositive();
+  }
+
+  @Test
+  void panesThatDoNotFitTogetherAreReadOneAtATimeAndGiveTheSameWindows() {
+    roomBytes = 1 << 20;
+    namePadding = "x".repeat(600_000);
+    int panes = 20;
+    Composer holdingAll =
+        new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), SHARDS, roomBytes);
+    List<ComposedWindow> expected = new ArrayList<>();
+    for (int pane = 0; pane < panes; pane++) {
+      expected.addAll(
+          holdingAll.add(
+              List.of(
+                  PaneResult.of(result(pane, 0, false)), PaneResult.of(result(pane, 1, false)))));
+    }
+
+    for (int seed = 0; seed < 5; seed++) {
+      runWithFaults(panes, seed);
+
+      assertThat(topics.published.stream().map(Published::window))
+          .isNotEmpty()
+          .containsExactlyElementsOf(expected);
+      assertThat(topics.messagesReadAgain).isGreaterThanOrEqualTo(panes * SHARDS);
+    }
   }
 
   private void runWithFaults(int panes, int seed) {

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.wire.MessageFragments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ final class FaultyComposerLog implements ComposerLog {
     double failureRate;
     int fenced;
     int recordsRead;
+    int messagesReadAgain;
 
     Topics(int feedCount, long seed) {
       feeds = Stream.<List<byte[]>>generate(ArrayList::new).limit(feedCount).toList();
@@ -103,6 +105,17 @@ final class FaultyComposerLog implements ComposerLog {
   @Override
   public void readFrom(int feed, long offset) {
     positions[feed] = offset;
+  }
+
+  @Override
+  public Optional<byte[]> messageAt(int feed, long offset) {
+    mayFail();
+    topics.messagesReadAgain++;
+    MessageFragments fragments = new MessageFragments();
+    return topics.feeds.get(feed).stream()
+        .skip(offset)
+        .flatMap(record -> fragments.join(record, offset).stream())
+        .findFirst();
   }
 
   @Override

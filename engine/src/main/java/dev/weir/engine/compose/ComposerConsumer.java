@@ -15,6 +15,8 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -145,6 +147,24 @@ final class ComposerConsumer implements AutoCloseable {
     return Optional.ofNullable(latest.get());
   }
 
+  /** The first whole message from an offset on. */
+  Optional<byte[]> messageAt(TopicPartition feed, long offset) {
+    MessageFragments fragments = new MessageFragments();
+    List<byte[]> messages = new ArrayList<>();
+    RecordSink sink =
+        RecordSink.of(
+                record -> fragments.join(record.value(), record.offset()).ifPresent(messages::add))
+            .unless(record -> !isPane(record));
+    try (TopicReader own = readers.get()) {
+      own.readRange(feed, offset, own.end(feed), sink, () -> !messages.isEmpty());
+    }
+    return messages.stream().findFirst();
+  }
+
+  private boolean isPane(ConsumerRecord<byte[], byte[]> record) {
+    return record.value() != null && !history.covering(record).isForeign(record);
+  }
+
   @Override
   public void close() {
     reader.close();
@@ -174,7 +194,7 @@ final class ComposerConsumer implements AutoCloseable {
   }
 
   private void inFeed(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
-    if (record.value() != null && !history.covering(record).isForeign(record)) {
+    if (isPane(record)) {
       int feed = topics.feedOf(record.topic(), record.partition());
       listener.pane(feed, record.offset(), record.value());
     }

@@ -163,6 +163,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
+  public Optional<byte[]> messageAt(int feed, long offset) {
+    return consumer.messageAt(topics.feed(feed), offset);
+  }
+
+  @Override
   public void hold(int feed, boolean hold) {
     consumer.hold(topics.feed(feed), hold);
   }

@@ -9,6 +9,7 @@ import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.Lanes;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.wire.MessageFragments;
 import dev.weir.lab.sim.cluster.SimulatedShardLog.RequestFailed;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayDeque;
@@ -125,6 +126,15 @@ final class SimulatedComposer implements ComposerLog, ComposerReplica.Observer {
   @Override
   public void readFrom(int feed, long offset) {
     positions[feed] = (int) offset;
+  }
+
+  @Override
+  public Optional<byte[]> messageAt(int feed, long offset) {
+    MessageFragments fragments = new MessageFragments();
+    return topics.feeds.get(feed).stream()
+        .skip(offset)
+        .flatMap(record -> fragments.join(record, offset).stream())
+        .findFirst();
   }
 
   @Override
