@@ -26,6 +26,7 @@ import dev.weir.engine.table.NodeTables;
 import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.batch.NativeCodecs;
 import dev.weir.kafka.probe.ProbeClient;
 import dev.weir.query.table.FollowedTable;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -99,6 +100,7 @@ public final class Node implements AutoCloseable {
    * @param onWaiting hears, as a sentence, what it is waiting for
    */
   public static Node start(Options options, MeterRegistry meters, Consumer<String> onWaiting) {
+    NativeCodecs.load();
     Node node = new Node();
     try {
       node.open(options, meters, new StartupRetrier(onWaiting));
