@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.ThreadProgress;
+import dev.weir.query.expression.MatchProgress;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -101,6 +102,7 @@ public final class WorkerThread implements AutoCloseable {
   private void run() {
     ACTIVITY.set(activity);
     activity.progress.adopt();
+    MatchProgress.reportTo(ThreadProgress::note);
     ALIVE.add(this);
     try {
       while (running) {

@@ -7,13 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
-import dev.weir.kafka.ThreadProgress;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread that works for minutes and notes no progress is taken for stuck, and ends its node. */
 class SlowEventTest {
@@ -30,9 +29,6 @@ class SlowEventTest {
 
   /** A walk over small events notes progress every 64 KiB. This event is four times as long. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-22, no progress is noted while one long event is matched",
-      withExceptions = AssertionError.class)
   void matchingALongEventAgainstManyPatternsShowsThatItsThreadIsNotStuck() {
     String anyMatches =
         IntStream.range(0, 15)
@@ -41,13 +37,24 @@ class SlowEventTest {
     Job job = JobFile.parse(JOB.formatted(anyMatches));
     byte[] value = ("{\"agent\":\"" + "x".repeat(256 << 10) + "\"}").getBytes(UTF_8);
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
-    ThreadProgress progress = new ThreadProgress();
-    progress.adopt();
+    var started = new CompletableFuture<WorkerThread>();
+    var progressInStep = new CompletableFuture<Long>();
+    WorkerThread.Task decode =
+        new WorkerThread.Task() {
+          @Override
+          public void step() {
+            String problem =
+                Decoders.of(job).decode(padded, 0, value.length, new Event(job.fields().size()));
+            progressInStep.complete(problem == null ? started.join().progress() : -1);
+          }
 
-    String problem =
-        Decoders.of(job).decode(padded, 0, value.length, new Event(job.fields().size()));
+          @Override
+          public void finish() {}
+        };
 
-    assertThat(problem).isNull();
-    assertThat(progress.count()).isPositive();
+    try (var worker = new WorkerThread("decode", decode, new CompletableFuture<>())) {
+      started.complete(worker);
+      assertThat(progressInStep.join()).isGreaterThanOrEqualTo(15);
+    }
   }
 }

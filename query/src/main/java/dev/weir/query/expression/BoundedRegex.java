@@ -27,21 +27,24 @@ final class BoundedRegex {
   private final RegexStep first;
   private final RegexOpenings openings;
 
-  /** Text that gives up when it has been read too often. */
+  /** Text that notes progress as it is read, and gives up when it has been read too often. */
   private static final class MeteredText implements CharSequence {
 
     private final String text;
     private long stepsLeft;
 
-    MeteredText(String text) {
+    MeteredText(String text, long steps) {
       this.text = text;
-      stepsLeft = stepsFor(text) + SPARE_STEPS_TO_REPLACE;
+      stepsLeft = steps;
     }
 
     @Override
     public char charAt(int index) {
       if (--stepsLeft < 0) {
         throw new GaveUp();
+      }
+      if (stepsLeft % MatchProgress.CHARACTERS_BETWEEN_NOTES == 0) {
+        MatchProgress.note();
       }
       return text.charAt(index);
     }
@@ -70,6 +73,12 @@ final class BoundedRegex {
     openings = first == null ? null : new RegexOpenings(first);
   }
 
+  private static CharSequence watched(String text) {
+    return text.length() < MatchProgress.CHARACTERS_BETWEEN_NOTES
+        ? text
+        : new MeteredText(text, Long.MAX_VALUE);
+  }
+
   private static long stepsFor(String text) {
     return STEPS_PER_CHARACTER * (text.length() + 1L);
   }
@@ -86,9 +95,9 @@ final class BoundedRegex {
   /** Whether some part of the text matches. */
   boolean isFoundIn(String text) {
     try {
-      return isPortable() ? search(text).find(0) : linear.matcher(text).find();
+      return isPortable() ? search(text).find(0) : linear.matcher(watched(text)).find();
     } catch (GaveUp e) {
-      return linear.matcher(text).find();
+      return linear.matcher(watched(text)).find();
     }
   }
 
@@ -108,11 +117,12 @@ final class BoundedRegex {
   }
 
   private BacktrackingSearch search(String text) {
-    return new BacktrackingSearch(first, openings, groupCount, text, stepsFor(text));
+    return new BacktrackingSearch(
+        first, openings, groupCount, MatchProgress.noted(text), stepsFor(text));
   }
 
   private String extractLinearly(String text, int group) {
-    var matcher = linear.matcher(text);
+    var matcher = linear.matcher(watched(text));
     return matcher.find() ? matcher.group(group) : null;
   }
 
@@ -145,7 +155,7 @@ final class BoundedRegex {
 
   private String replaceLinearly(String text, String replacement) {
     try {
-      var matcher = linear.matcher(new MeteredText(text));
+      var matcher = linear.matcher(new MeteredText(text, stepsFor(text) + SPARE_STEPS_TO_REPLACE));
       StringBuilder replaced = new StringBuilder();
       int copied = 0;
       while (matcher.find()) {

@@ -35,6 +35,11 @@ final class LikePattern {
 
   /** The test of a whole text, for a pattern from {@link #withBackslashes}. */
   static Predicate<String> compile(String like, boolean caseSensitive) {
+    Predicate<String> test = testOf(like, caseSensitive);
+    return text -> test.test(MatchProgress.noted(text));
+  }
+
+  private static Predicate<String> testOf(String like, boolean caseSensitive) {
     List<List<Integer>> pieces = pieces(like, "\\");
     if (!pieces.stream().flatMap(List::stream).allMatch(LikePattern::isWhole)) {
       return toRegex(pieces, caseSensitive).asMatchPredicate();
