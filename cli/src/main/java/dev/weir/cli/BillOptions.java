@@ -2,6 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.cli.bill.Bill;
 import dev.weir.cli.bill.BillCsv;
+import dev.weir.cli.bill.MisreadVersions;
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.BillShortfalls;
@@ -77,12 +78,18 @@ final class BillOptions {
     long askedFromMs = TimeArguments.parseMs("--from", from);
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
-    JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
+    JobHistory stored = RunningJobOptions.history(settings, jobOptions.topics());
+    var misread = new MisreadVersions(stored, queryName, askedFromMs, askedToMs);
+    boolean believesResults = !misread.exist() || accepted.contains(ShortfallCause.MISREAD);
+    JobHistory history = believesResults ? stored : misread.readRightly();
     SchemaArchive.restore(settings, history);
     PastRows.offer(settings, history);
     SchemaArchive.doNotWaitForFormerRegistries(history);
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
-    List<ExactTotals> totals = source.totalsOf(settings, history, bill);
+    List<ExactTotals> totals =
+        believesResults
+            ? source.totalsOf(settings, history, bill)
+            : readInstead(settings, bill, misread.why());
     double tolerance = history.job(history.latest()).tolerance();
     var shortfalls = new BillShortfalls(totals);
     if (shortfalls.needsSources(tolerance, accepted)) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,7 +110,8 @@ public final class JobHistory {
   }
 
   private static JobHistory empty(KafkaSettings kafka, TopicNames topics) {
-    return new JobHistory(Map.of(), Set.of(), new ParsedJobs(), new InputNumbering(kafka, topics));
+    return new JobHistory(
+        Map.of(), Set.of(), new ParsedJobs(JobManifest::job), new InputNumbering(kafka, topics));
   }
 
   /** This history with one more record of the job topic. */
@@ -188,6 +190,11 @@ public final class JobHistory {
         .isPresent();
   }
 
+  /** The same versions, with their files read in another way. */
+  public JobHistory parsedBy(Function<JobManifest, Job> parser) {
+    return new JobHistory(byNumber, finished, new ParsedJobs(parser), numbering);
+  }
+
   public InputNumbering numbering() {
     return numbering;
   }
@@ -254,7 +261,7 @@ public final class JobHistory {
 
   /** As {@link JobManifest#job}, and quick after the first time. */
   public Job job(JobManifest version) {
-    return jobs.whole(version.jobFile(), version, () -> version.job().numberedBy(numbering));
+    return jobs.whole(version.jobFile(), version, () -> jobs.parse(version).numberedBy(numbering));
   }
 
   /**

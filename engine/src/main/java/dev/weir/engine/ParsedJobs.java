@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +23,12 @@ final class ParsedJobs {
   private final Map<Source, Job> whole = new ConcurrentHashMap<>();
   private final Map<Source, Summary> summaries = new ConcurrentHashMap<>();
 
+  private final Function<JobManifest, Job> parser;
+
+  ParsedJobs(Function<JobManifest, Job> parser) {
+    this.parser = parser;
+  }
+
   /** A file as it is read under a version, whose own it need not be. */
   Job whole(String jobFile, JobManifest version, Supplier<Job> parse) {
     Source source = new Source(jobFile, version.rules(), version.shards());
@@ -31,12 +38,16 @@ final class ParsedJobs {
     return whole.computeIfAbsent(source, any -> parse.get());
   }
 
+  Job parse(JobManifest version) {
+    return parser.apply(version);
+  }
+
   Summary summary(JobManifest version) {
     return summaries.computeIfAbsent(
         new Source(version.jobFile(), version.rules(), version.shards()),
         source -> {
           Job job = whole.get(source);
-          job = job != null ? job : version.job();
+          job = job != null ? job : parse(version);
           return new Summary(job.outline(), job.hashCode());
         });
   }

@@ -186,9 +186,11 @@ public final class JobFile {
                     .map(JobFile::codec)
                     .orElse(ResultOutput.DEFAULT.codec())),
             rules,
-            schema.sources());
+            schema.sources(),
+            Map.of());
     checkSums(job, file);
-    return job.onShards(job.shards());
+    return job.withMisreadings(Misreadings.of(job, file, schema.misreadings()))
+        .onShards(job.shards());
   }
 
   /** A command's option that is a duration, written as in a job file. */

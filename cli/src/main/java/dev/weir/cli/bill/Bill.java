@@ -26,7 +26,7 @@ public sealed interface Bill {
 
   /** For the windows that start in [fromMs, toMs), of the job's first query if the name is null. */
   static Bill of(JobHistory history, String queryName, long fromMs, long toMs) {
-    String name = queryName != null ? queryName : history.jobAt(toMs - 1).queries().get(0).name();
+    String name = nameOf(history, queryName, toMs);
     if (history.versions().stream().noneMatch(version -> history.outline(version).composes(name))) {
       return new Plain(new RecountRangeByJobVersion(history, queryName, fromMs, toMs));
     }
@@ -36,6 +36,10 @@ public sealed interface Bill {
             new RecountRangeByJobVersion(
                 history, name, composed.range().fromMs(), composed.range().toMs()))
         : composed;
+  }
+
+  static String nameOf(JobHistory history, String queryName, long toMs) {
+    return queryName != null ? queryName : history.jobAt(toMs - 1).queries().get(0).name();
   }
 
   Stretch range();

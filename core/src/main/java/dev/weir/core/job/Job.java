@@ -2,7 +2,9 @@ package dev.weir.core.job;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  * @param tolerance the share of a range's events that may be late or invalid before a total is
  *     degraded and a bill is refused
  * @param rules those by which its file was read, which also say how its events are read
+ * @param misreadings by query, for those that have any
  */
 public record Job(
     String namespace,
@@ -44,7 +47,8 @@ public record Job(
     double tolerance,
     ResultOutput output,
     JobFileRules rules,
-    Sources sources) {
+    Sources sources,
+    Map<String, Set<Misreading>> misreadings) {
 
   public static final double DEFAULT_TOLERANCE = 0.001;
 
@@ -81,7 +85,8 @@ public record Job(
         DEFAULT_TOLERANCE,
         ResultOutput.DEFAULT,
         JobFileRules.CURRENT,
-        Sources.ONE);
+        Sources.ONE,
+        Map.of());
   }
 
   /** What a bound assumes of the offsets that were skipped. */
@@ -146,6 +151,16 @@ public record Job(
       int labels,
       int otherShards,
       Sources otherSources) {
+    return with(otherFields, otherQueries, labels, otherShards, otherSources, misreadings);
+  }
+
+  private Job with(
+      List<Field> otherFields,
+      List<Query> otherQueries,
+      int labels,
+      int otherShards,
+      Sources otherSources,
+      Map<String, Set<Misreading>> otherMisreadings) {
     return new Job(
         namespace,
         topic,
@@ -164,7 +179,19 @@ public record Job(
         tolerance,
         output,
         rules,
-        otherSources);
+        otherSources,
+        otherMisreadings);
+  }
+
+  public Job withMisreadings(Map<String, Set<Misreading>> byQuery) {
+    return with(fields, queries, labelsPerStratum, shards, sources, byQuery);
+  }
+
+  /**
+   * Whether this version's results of a query may be wrong, though they say that they are exact.
+   */
+  public boolean isMisread(Query query) {
+    return misreadings.containsKey(query.name());
   }
 
   /** The same job, knowing which source each of a running job's partitions is of. */

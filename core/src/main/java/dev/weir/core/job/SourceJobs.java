@@ -74,6 +74,7 @@ public final class SourceJobs {
         job.tolerance(),
         job.output(),
         job.rules(),
-        Sources.ONE);
+        Sources.ONE,
+        job.misreadings());
   }
 }

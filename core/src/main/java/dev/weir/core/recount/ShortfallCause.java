@@ -8,7 +8,9 @@ public enum ShortfallCause {
   /** In event time, events came after their windows had closed, or had no usable time. */
   LATE_INPUT,
   /** By arrival, events may lie on the wrong side of the range's first or last boundary. */
-  UNCERTAIN_CUT;
+  UNCERTAIN_CUT,
+  /** Results may be from a build that gave the query a wrong meaning. */
+  MISREAD;
 
   /** Its name among a total's {@code reasons}, and after a bill's {@code --accept}. */
   public String code() {

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  * likely stale, so the node runs the latest instead. It brings the earlier one back only when every
  * running node has been started with that file since the last change, and never if {@code weir
  * apply} made that change.
+ *
+ * <p>A job with a query that its format misreads is raised to this build's, once no old node runs.
  */
 final class StartupJobFileHandler implements WorkerThread.Task {
 
@@ -44,6 +46,7 @@ final class StartupJobFileHandler implements WorkerThread.Task {
   private final LongSupplier clock;
   private final String jobFile;
   private final JobManifest latestAtStart;
+  private final boolean isMisread;
   private final long startedMs;
   private final Supplier<JobHistory> history;
   private final RollbackVote vote = new RollbackVote();
@@ -66,6 +69,13 @@ final class StartupJobFileHandler implements WorkerThread.Task {
     topics = new TopicNames(known.job(latestAtStart).namespace());
     changer = new JobChanger(kafka, admin, topics, clock);
     startedMs = clock.getAsLong();
+    var misreadings = known.job(latestAtStart).misreadings();
+    isMisread = !misreadings.isEmpty();
+    if (isMisread) {
+      LOG.warn(
+          "The job's format must be raised, since these queries may be misread in it: {}",
+          misreadings);
+    }
     Optional<JobManifest> given = known.find(jobFile);
     isNew = given.isEmpty();
     if (given.isPresent() && !given.get().equals(latestAtStart)) {
@@ -91,15 +101,21 @@ final class StartupJobFileHandler implements WorkerThread.Task {
     }
     try {
       if (isNew) {
-        change(known -> known.find(jobFile).isPresent());
+        change(jobFile, false, known -> known.find(jobFile).isPresent());
       } else if (asksFor > 0 && isUnanimous()) {
-        change(known -> !known.latest().equals(latestAtStart));
+        change(jobFile, false, this::hasChanged);
+      } else if (isMisread && !hasChanged(history.get())) {
+        change(latestAtStart.jobFile(), latestAtStart.pinned(), this::hasChanged);
       }
       WorkerThread.rest(asksFor > 0 ? LOOK_MS : Long.MAX_VALUE);
     } catch (SetupException | AuthorizationException refusal) {
       if (!obstacle.equals(refusal.getMessage())) {
         obstacle = refusal.getMessage();
-        LOG.warn("This node's job file is not in force yet. {}", obstacle);
+        LOG.warn(
+            isNew || !isMisread
+                ? "This node's job file is not in force yet. {}"
+                : "The job's format cannot be raised yet. {}",
+            obstacle);
       }
       WorkerThread.rest(LOOK_MS);
     } catch (KafkaException e) {
@@ -117,8 +133,12 @@ final class StartupJobFileHandler implements WorkerThread.Task {
     return vote.isWon(asksFor, nodes.stream().map(NodeStatus::asksFor).toList());
   }
 
-  private void change(Predicate<JobHistory> isDone) {
-    JobManifest latest = changer.attempt(jobFile, false, isDone);
+  private boolean hasChanged(JobHistory known) {
+    return !known.latest().equals(latestAtStart);
+  }
+
+  private void change(String file, boolean pinned, Predicate<JobHistory> isDone) {
+    JobManifest latest = changer.attempt(file, pinned, isDone);
     isNew = false;
     asksFor = 0;
     LOG.info(

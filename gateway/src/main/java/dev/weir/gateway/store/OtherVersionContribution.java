@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sketch.Sketch;
 import dev.weir.gateway.row.RowSelection;
 import dev.weir.gateway.row.ServedBound;
@@ -11,6 +12,7 @@ import dev.weir.gateway.totals.ShardContribution;
 import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.gateway.totals.UnlistedAllowance;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +24,7 @@ import java.util.stream.IntStream;
  * version that was asked about. A measure that the other version did not have gets no upper bound,
  * and its pace takes the most that the other measures leave possible. A bound at a lower confidence
  * says nothing at a higher one unless it is exact, so of that only the estimate and the pace are
- * kept.
+ * kept. So it is with any bound of a version that was misread.
  */
 final class OtherVersionContribution implements ShardContribution {
 
@@ -48,6 +50,9 @@ final class OtherVersionContribution implements ShardContribution {
     List<SlotSource> sources =
         IntStream.range(0, to.rules().slots()).mapToObj(s -> SlotSource.best(from, to, s)).toList();
     int[] same = sameSlots(sources);
+    if (from.isMisread()) {
+      return piece -> new OtherVersionContribution(piece, from.rules(), sources, false);
+    }
     boolean isSureEnough = from.isAsSureAs(to);
     if (isSureEnough && Arrays.equals(same, IntStream.range(0, from.rules().slots()).toArray())) {
       return UnaryOperator.identity();
@@ -83,7 +88,11 @@ final class OtherVersionContribution implements ShardContribution {
 
   private void addMeasure(double[] sums, int slot, double[] ownSums) {
     int source = sources.get(slot).slot();
-    if (isSureEnough || own.isSigned(source)) {
+    if (isMisread() && own.isSigned(source)) {
+      double estimate = own.sum(ownSums, source).orZero().estimate();
+      BoundAccumulator.addSigned(
+          sums, slot, new Bound(estimate, Bound.NO_LOW, Double.POSITIVE_INFINITY));
+    } else if (isSureEnough || own.isSigned(source)) {
       BoundAccumulator.addMeasure(sums, slot, ownSums, source);
     } else {
       ServedBound stated = own.sum(ownSums, source);
@@ -144,7 +153,15 @@ final class OtherVersionContribution implements ShardContribution {
 
   @Override
   public Set<String> reasons() {
-    return piece.reasons();
+    Set<String> reasons = new HashSet<>(piece.reasons());
+    if (isMisread()) {
+      reasons.add(ShortfallCause.MISREAD.code());
+    }
+    return reasons;
+  }
+
+  private boolean isMisread() {
+    return own.job().isMisread(own.query());
   }
 
   @Override

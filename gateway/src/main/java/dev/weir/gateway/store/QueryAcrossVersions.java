@@ -184,6 +184,7 @@ final class QueryAcrossVersions {
             .allMatch(
                 part ->
                     part.history.isSampledLike(as)
+                        && !part.history.isMisread()
                         && part.history.facts().edges(part.fromMs, part.toMs).isSound()
                         && part.history.facts().shortIn(part.fromMs, part.toMs).isEmpty());
   }
@@ -217,7 +218,11 @@ final class QueryAcrossVersions {
 
   WindowCountsByCertainty counts(long fromMs, long toMs) {
     return parts(fromMs, toMs).stream()
-        .map(part -> part.history.facts().counts(part.fromMs, part.toMs))
+        .map(
+            part -> {
+              var counts = part.history.facts().counts(part.fromMs, part.toMs);
+              return part.history.isMisread() ? counts.plus(counts.toDisbelieve()) : counts;
+            })
         .reduce(WindowCountsByCertainty.NONE, WindowCountsByCertainty::plus);
   }
 
@@ -248,6 +253,9 @@ final class QueryAcrossVersions {
       UnaryOperator<ShardContribution> convert = OtherVersionContribution.converter(history, as);
       for (int index = 0; index < spans.size(); index++) {
         spans.get(index).addAll(own.get(index), convert);
+        if (history.isMisread()) {
+          spans.get(index).count(own.get(index).counts().toDisbelieve());
+        }
       }
     }
     return spans;

@@ -112,6 +112,10 @@ final class QueryResultHistory {
     return query;
   }
 
+  boolean isMisread() {
+    return job.isMisread(query);
+  }
+
   QueryMeaning meaning() {
     return meaning;
   }

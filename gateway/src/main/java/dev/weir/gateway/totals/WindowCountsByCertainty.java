@@ -55,6 +55,11 @@ public record WindowCountsByCertainty(
         -exact, -recounted, -estimated, all() - open, 0, all() - uncounted, 0);
   }
 
+  /** The same, so that the exact ones count as estimated. */
+  public WindowCountsByCertainty toDisbelieve() {
+    return new WindowCountsByCertainty(-exact, -recounted, exact + recounted, 0, 0, 0, 0);
+  }
+
   /** Counts the rest of a range of so many windows as missing. */
   public WindowCountsByCertainty outOf(int windows) {
     int rest = windows - all();

@@ -6,6 +6,7 @@ const ABBREVIATIONS = new Map([['ctr', 'click rate']]);
 
 const REASONS = new Map([
   ['accuracy', 'the range is wider than the target'],
+  ['misread', 'an earlier release of Weir may have misread this query'],
   ['uncertain_cut', 'some events may belong to a neighbouring window, so the range allows for the worst'],
   ['missing_input', 'some events could not be read in time, so the range allows for the worst'],
   ['invalid_input', 'some events in the stream were malformed, and add nothing to sums'],

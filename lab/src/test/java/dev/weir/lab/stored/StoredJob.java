@@ -132,15 +132,15 @@ final class StoredJob implements AutoCloseable {
                         && seen.path("windows").asInt()
                             == seen.path("exact_windows").asInt()
                                 + seen.path("recounted_windows").asInt());
-    String bill = succeed(weir("recount", "--query", query, "--from", fromMs, "--to", toMs));
-    String fromResults = succeed(weir("bill", "--query", query, "--from", fromMs, "--to", toMs));
-    assertThat(fromResults.lines().filter(line -> !line.contains(" ")))
-        .isEqualTo(bill.lines().filter(line -> !line.contains(" ")).toList());
+    List<String> bill = bill("recount", "--query", query, "--from", fromMs, "--to", toMs);
+    assertThat(bill("bill", "--query", query, "--from", fromMs, "--to", toMs)).isEqualTo(bill);
     return new Answer(
-        totals.path("rows").valueStream().map(StoredJob::describe).sorted().toList(),
-        bill.lines()
-            .filter(line -> !line.contains(" "))
-            .toList()); // Only its messages have spaces.
+        totals.path("rows").valueStream().map(StoredJob::describe).sorted().toList(), bill);
+  }
+
+  /** The lines of CSV that a command prints. Only its messages have spaces. */
+  List<String> bill(String command, Object... options) {
+    return succeed(weir(command, options)).lines().filter(line -> !line.contains(" ")).toList();
   }
 
   @Override

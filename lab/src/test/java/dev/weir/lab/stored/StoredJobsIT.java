@@ -2,6 +2,7 @@ package dev.weir.lab.stored;
 
 import static dev.weir.lab.stored.StoredJob.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
@@ -72,6 +74,70 @@ class StoredJobsIT {
   @Test
   void aComposedJobOfFormat4Resumes() throws IOException {
     assertResumes("format-4-composed");
+  }
+
+  @Test
+  void whatFormat4MisreadIsNeitherCalledExactNorBilled() throws Exception {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-4-misread");
+    Answers then =
+        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
+    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
+      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+      job.startKafka();
+      job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
+
+      Answer sound = job.answer("sound", then.fromMs(), then.toMs());
+      JsonNode totals = job.totals("rounded", then.fromMs(), then.toMs());
+      Object[] range = {"--query=rounded", "--from", then.fromMs(), "--to", then.toMs()};
+
+      assertThat(sound).isEqualTo(then.queries().get("sound"));
+      assertThat(totals.path("estimated_windows")).isEqualTo(totals.get("windows"));
+      assertThat(totals.get("rows"))
+          .hasSize(1)
+          .allSatisfy(
+              row -> {
+                assertThat(row.get("reasons").toString()).contains("misread");
+                assertThat(row.at("/measures/spend/estimate").asDouble()).isPositive();
+                assertThat(row.at("/measures/spend/low").asDouble()).isNotPositive();
+                assertThat(row.at("/measures/spend/high").isNull()).isTrue();
+              });
+      assertUnrounded(job.bill("bill", range), sound.bill());
+      assertUnrounded(job.bill("recount", range), sound.bill());
+      assertThat(
+              job.bill(
+                  "bill", Stream.concat(Stream.of(range), Stream.of("--accept=misread")).toArray()))
+          .isEqualTo(then.queries().get("rounded").bill());
+
+      // Nobody has asked for the format to be raised.
+      JobManifest raised =
+          await()
+              .atMost(StoredJob.PATIENCE)
+              .until(
+                  () ->
+                      JobManifest.read(job.kafka().settings(), new TopicNames("weir"))
+                          .orElseThrow(),
+                  latest -> latest.format() == JobManifest.FORMAT);
+      long fromMs = Math.max(raised.firstWindowMs(), job.nextBoundaryMs());
+      await().atMost(StoredJob.PATIENCE).until(() -> job.nowMs() > fromMs + 2000);
+      job.send(NEW_EVENTS);
+      long toMs = job.nextBoundaryMs();
+      assertUnrounded(
+          job.answer("rounded", fromMs, toMs).bill(), job.answer("sound", fromMs, toMs).bill());
+    }
+  }
+
+  private static void assertUnrounded(List<String> quotients, List<String> sums) {
+    assertThat(quotients).hasSameSizeAs(sums).hasSizeGreaterThan(1);
+    for (int line = 1; line < sums.size(); line++) {
+      assertThat(spendIn(quotients.get(line)) * 7e6)
+          .isCloseTo(spendIn(sums.get(line)), within(1e-3));
+    }
+  }
+
+  private static double spendIn(String line) {
+    return Double.parseDouble(line.substring(line.lastIndexOf(',') + 1));
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.Condition;
 import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -28,7 +30,32 @@ record ExactOperand(Expression value, RationalFactor factor) {
 
   private static boolean isExact(Expression expression, FieldResolver scope) {
     return scope.isExactNumber(expression)
-        && !(scope.schema().rules() == JobFileRules.CURRENT && roundsAQuotient(expression, scope));
+        && !(roundsAQuotient(expression, scope) && curesQuotient(expression, scope));
+  }
+
+  /** Older rules keep such a quotient, which is harmless if no digit is ever dropped. */
+  private static boolean curesQuotient(Expression expression, FieldResolver scope) {
+    boolean isCurrent = scope.schema().rules() == JobFileRules.CURRENT;
+    if (!isCurrent
+        && !(SqlParsing.unwrap(expression) instanceof Division quotient
+            && keepsAllDigits(quotient, scope))) {
+      scope.schema().note(Misreading.QUOTIENT);
+    }
+    return isCurrent;
+  }
+
+  private static boolean keepsAllDigits(Division quotient, FieldResolver scope) {
+    Expression dividend = quotient.getLeftExpression();
+    int gained =
+        scope.compiled(quotient, Condition.NEVER).scale()
+            - scope.compiled(dividend, Condition.NEVER).scale();
+    return !roundsAQuotient(dividend, scope)
+        && SqlParsing.number(SqlParsing.unwrap(quotient.getRightExpression()))
+            .filter(
+                by ->
+                    by.signum() != 0
+                        && BigDecimal.ONE.scaleByPowerOfTen(gained).remainder(by).signum() == 0)
+            .isPresent();
   }
 
   /** Whether its arithmetic divides by a constant into a decimal, whose type has few digits. */

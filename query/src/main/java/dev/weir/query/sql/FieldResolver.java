@@ -3,6 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.Misreading;
 import dev.weir.query.expression.ExpressionException;
 import dev.weir.query.expression.ScalarExpressionCompiler;
 import dev.weir.query.message.SpellingSuggestions;
@@ -143,6 +144,9 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
         name.startsWith(table + ".")
             ? schema.indexOf(name.substring(table.length() + 1), from)
             : -1;
+    if (inTable >= 0 && whole >= 0 && inTable != whole) {
+      schema.note(Misreading.QUALIFIED_NAME);
+    }
     return inTable < 0 || (whole >= 0 && written.matches(NAME)) ? whole : inTable;
   }
 

@@ -5,6 +5,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.FieldFormula;
+import dev.weir.core.job.Misreading;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -30,6 +31,11 @@ record LookupColumnFormula(int rowField, Field column, PackedColumn values, bool
       Field field = scope.field(index);
       if (field.isText() && !field.optional() && FieldResolver.isLookedUp(field)) {
         all = ConditionTranslator.all(List.of(all, new Condition.TextIn(index, List.of(""), true)));
+      } else if (field.isText()
+          && !field.optional()
+          && scope.isColumn(index)
+          && mayBeEmpty(field)) {
+        scope.schema().note(Misreading.UNION_GROUP);
       }
     }
     return all;
@@ -79,5 +85,10 @@ record LookupColumnFormula(int rowField, Field column, PackedColumn values, bool
         outer || column.optional(),
         Optional.of(new FieldComputation(this, needed)),
         column.reading());
+  }
+
+  private static boolean mayBeEmpty(Field text) {
+    return text.computation().isPresent()
+        && (text.values().isEmpty() || text.values().contains(""));
   }
 }

@@ -3,8 +3,8 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
-import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.job.SourceReach;
@@ -177,9 +177,8 @@ final class MeasureTranslator {
     checkSummable(summed);
     Optional<Fraction> counted = asCount(field, filter, unit);
     // A count is 0 where a sum of no values is null.
-    boolean mayBeNull =
-        function.equals("SUM") && clause != null && scope.schema().rules() == JobFileRules.CURRENT;
-    if (counted.isPresent() && !mayBeNull) {
+    boolean mayBeNull = function.equals("SUM") && clause != null;
+    if (counted.isPresent() && !(mayBeNull && scope.schema().cures(Misreading.CONSTANT_SUM))) {
       return function.equals("SUM")
           ? counted.get()
           : counted.get().over(Fraction.of(Aggregate.count(filter)));

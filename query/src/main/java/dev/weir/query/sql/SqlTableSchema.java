@@ -7,12 +7,16 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.JobSource;
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SourceChoice;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -33,6 +37,7 @@ public final class SqlTableSchema {
   private final List<Field> fields;
   private final List<LookupTable> tables;
   private final JobFileRules rules;
+  private final Map<String, Set<Misreading>> misreadings = new HashMap<>();
   private String query = "";
   private boolean needsWindow = true;
 
@@ -178,5 +183,21 @@ public final class SqlTableSchema {
   /** Says whose the fields are that will be added from now on. */
   public void beginQuery(String name) {
     query = name;
+  }
+
+  /** Says of the query being translated that earlier builds gave it another meaning. */
+  void note(Misreading misreading) {
+    misreadings.computeIfAbsent(query, any -> EnumSet.noneOf(Misreading.class)).add(misreading);
+  }
+
+  /** Whether these rules have a misreading's cure. If not, the query is noted as misread. */
+  boolean cures(Misreading misreading) {
+    note(misreading);
+    return rules == JobFileRules.CURRENT;
+  }
+
+  /** By query. */
+  public Map<String, Set<Misreading>> misreadings() {
+    return misreadings;
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.Misreading;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Optional;
@@ -100,6 +101,9 @@ final class SubqueryColumns {
     boolean isUnclear =
         owners.size() > 1
             || (name.contains(".") && scope.hasTable(name.substring(0, name.indexOf('.'))));
+    if (isUnclear || (name.contains(".") && !written.equals(column.toString()))) {
+      scope.schema().note(Misreading.QUALIFIED_NAME);
+    }
     if (isUnclear && starred.size() == 1 && !starred.get(0).isEmpty()) {
       written = '"' + starred.get(0) + "\"." + written;
     }

@@ -1,5 +1,6 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.Misreading;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,7 @@ final class SubqueryFlattener {
 
   FlatSelect flatten(PlainSelect select, Views outer) {
     refuseOtherClauses(select);
-    Views views = outer.plus(orEmpty(select.getWithItemsList()), schema.rules());
+    Views views = outer.plus(orEmpty(select.getWithItemsList()), schema);
     FromItem from = select.getFromItem();
     Function window = windowIn(from);
     List<Expression> arguments = window == null ? List.of() : WindowCall.tableArguments(window);
@@ -85,7 +86,10 @@ final class SubqueryFlattener {
   }
 
   private FlatSelect rowsOf(Object source, String alias, List<Join> joins, Views views) {
-    joins.forEach(join -> views.refuseJoined(nameOf(join.getFromItem()), schema.rules()));
+    for (Join join : joins) {
+      views.refuseJoined(nameOf(join.getFromItem()), schema);
+      schema.note(Misreading.TABLE_NUMBER); // Unless the job's tables turn out to be clear.
+    }
     Views.View view =
         source instanceof ParenthesedSelect own
             ? new Views.View(own, views)

@@ -3,8 +3,8 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
-import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.JobSource.Value;
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SourceChoice;
 import dev.weir.core.job.Sources;
 import java.util.ArrayList;
@@ -176,13 +176,13 @@ final class UnionAll {
     Expression bare =
         expression instanceof CastExpression cast ? cast.getLeftExpression() : expression;
     boolean givesScale =
-        branch.scope.schema().rules() == JobFileRules.CURRENT
-            && expression instanceof CastExpression typed
+        expression instanceof CastExpression typed
             && typed
                 .getColDataType()
                 .toString()
                 .matches("(?i)(DECIMAL|DEC|NUMERIC) ?\\(\\d+, ?[1-9]\\)");
-    if (bare instanceof NullValue && !givesScale) {
+    if (bare instanceof NullValue
+        && !(givesScale && branch.scope.schema().cures(Misreading.TYPED_NULL))) {
       return new Given(null, Value.always(null), expression);
     }
     if (!(expression instanceof Column)) {

@@ -1,6 +1,7 @@
 package dev.weir.query.sql;
 
 import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.Misreading;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,13 +24,19 @@ record Views(Map<String, View> earlier, Map<String, ParenthesedSelect> later) {
   record View(ParenthesedSelect body, Views scope) {}
 
   /** These, and those of a WITH clause. */
-  Views plus(List<WithItem<?>> with, JobFileRules rules) {
+  Views plus(List<WithItem<?>> with, SqlTableSchema schema) {
     Map<String, View> defined = new HashMap<>(earlier);
     Set<String> names = new HashSet<>();
     for (int i = 0; i < with.size(); i++) {
       String name = nameOf(with.get(i));
-      if (!names.add(name) && rules == JobFileRules.CURRENT) {
+      if (!names.add(name) && schema.cures(Misreading.IGNORED_VIEW)) {
         throw new SqlException("two views are called " + name, "Rename one.");
+      }
+      boolean isAlone = with.size() == 1 && equals(NONE) && !schema.sources().areSeveral();
+      if (earlier.containsKey(name)
+          || later.containsKey(name)
+          || (schema.sourceNames().contains(name) && !isAlone)) {
+        schema.note(Misreading.VIEW_NAME);
       }
       Map<String, ParenthesedSelect> following = new HashMap<>(later);
       with.stream().skip(i + 1L).forEach(next -> following.put(nameOf(next), bodyOf(next)));
@@ -64,8 +71,8 @@ record Views(Map<String, View> earlier, Map<String, ParenthesedSelect> later) {
   }
 
   /** Refuses to join a view, since the lookup would read the table that it hides. */
-  void refuseJoined(String name, JobFileRules rules) {
-    if (earlier.containsKey(name) && rules == JobFileRules.CURRENT) {
+  void refuseJoined(String name, SqlTableSchema schema) {
+    if (earlier.containsKey(name) && schema.cures(Misreading.IGNORED_VIEW)) {
       throw new SqlException(
           name + " is a view, and only a lookup table can be joined",
           "Join the table itself, and test its columns in WHERE.");

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.Decoders;
@@ -16,6 +17,8 @@ import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -218,13 +221,49 @@ class SqlMeaningTest {
     assertAnswers(job, "a=3,2", 1, "a={'g':'a','r':'eu'} a={'g':'a','r':'eu'} a={", "");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: STORED-2, a job keeps some wrong meanings until its format is raised",
-      withExceptions = AssertionError.class)
-  void aJobOfFormat4SumsAQuotientUnrounded() {
-    String text = SmallJobs.text(TWO, "SELECT g, SUM(cost / 3300.0) FROM wins GROUP BY W, g");
-    Job stored = SourcesTest.numbered(JobFile.parse(text, JobFileRules.ofFormat(4)));
-    assertThat(bill(stored, WINS)).isEqualTo("a=0.0333333333333");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT r, SUM(cost) FROM (SELECT COALESCE(region, '') AS r, cost FROM wins UNION ALL SELECT g, cost FROM fees) GROUP BY W, r | UNION_GROUP
+          WITH a AS (SELECT g FROM fees), fees AS (SELECT g FROM wins) SELECT g, COUNT(*) FROM a GROUP BY W, g | VIEW_NAME
+          WITH paid AS (SELECT * FROM wins) SELECT g, SUM(w.bid.cost) FROM paid AS w GROUP BY W, g | QUALIFIED_NAME
+          SELECT g, SUM(bid.cost) FROM wins AS bid GROUP BY W, g | QUALIFIED_NAME
+          SELECT o.status, SUM(cost) FROM (SELECT w.* FROM wins w JOIN owners o ON w.g = o.id) o GROUP BY W, o.status | QUALIFIED_NAME
+          SELECT g, SUM(cost / 3300.0) FROM wins GROUP BY W, g | QUOTIENT
+          SELECT g, SUM(v / 4) FROM (SELECT g, cost AS v FROM wins UNION ALL SELECT g, CAST(NULL AS DECIMAL(9, 2)) FROM fees) GROUP BY W, g | TYPED_NULL
+          SELECT g, SUM(won) FILTER (WHERE cost > 500) FROM (SELECT g, cost, 1 AS won FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | CONSTANT_SUM
+          WITH owners AS (SELECT * FROM owners WHERE id = 'b') SELECT COUNT(*) FROM wins JOIN owners ON g = id GROUP BY W | IGNORED_VIEW
+          SELECT g, SUM(cost / 100.0), SUM(cost / 3) FROM wins GROUP BY W, g |
+          SELECT g, kind, SUM(cost) FROM (SELECT g, 'w' AS kind, cost FROM wins UNION ALL SELECT g, 'f', cost FROM fees) GROUP BY W, g, kind |
+          WITH paid AS (SELECT * FROM wins WHERE status = 'paid') SELECT p.g, SUM(p.cost), SUM(bid.cost) FROM paid p GROUP BY W, p.g |
+          SELECT o.status, SUM(w.cost) FROM wins w JOIN owners o ON w.g = o.id GROUP BY W, o.status |
+          """)
+  void onlyAQueryThatFormat4MisreadIsDisbelieved(String sql, Misreading cause) {
+    String text = SmallJobs.text(TWO, "SELECT g, COUNT(*) FROM wins GROUP BY W, g", sql);
+
+    assertThat(JobFile.parse(text, JobFileRules.ofFormat(4)).outline().misreadings())
+        .isEqualTo(cause == null ? Map.of() : Map.of("q1", Set.of(cause)));
+    assertThat(
+            JobFile.parse(SmallJobs.text(TWO, sql.replace("WITH owners", "WITH others")))
+                .misreadings())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-9, true", "0, false"})
+  void soIsOneWhoseNullCouldPassForAValue(int min, boolean isMisread) {
+    String settings =
+        "topic: w\nfields: {g: {type: text}, v: {type: integer, min: %d, null_if: [-1]}}";
+    String text =
+        SmallJobs.text(
+            settings.formatted(min),
+            "SELECT g, COUNT(*) FROM w GROUP BY W, g",
+            "SELECT g, AVG(v) FROM w GROUP BY W, g");
+
+    assertThat(JobFile.parse(text, JobFileRules.ofFormat(4)).misreadings())
+        .isEqualTo(isMisread ? Map.of("q1", Set.of(Misreading.NULL_NUMBER)) : Map.of());
   }
 }

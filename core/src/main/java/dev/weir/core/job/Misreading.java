@@ -1,0 +1,36 @@
+package dev.weir.core.job;
+
+/**
+ * Something in a query that builds before format 5 took to mean another thing. Any result of an
+ * earlier format may be theirs, so those of such a query are not believed.
+ */
+public enum Misreading {
+  UNION_GROUP("text that a UNION ALL computes for a group", false),
+  VIEW_NAME("a view with the name of a source or of another view", false),
+  QUALIFIED_NAME("a nested or qualified name that may mean two columns", false),
+  NULL_NUMBER("a null_if whose number is also a legal value", false),
+  EMPTY_WRAPPER("an optional Protobuf StringValue", false),
+  QUOTIENT("a quotient that is rounded in each event", true),
+  TYPED_NULL("a NULL that gives a column of a UNION ALL its scale", true),
+  CONSTANT_SUM("a filtered SUM of a constant", true),
+  IGNORED_VIEW("a view that is joined or defined twice", true),
+  TABLE_NUMBER("a table whose CSV has an unclear number or time", true);
+
+  private final String words;
+  private final boolean isInFormat;
+
+  Misreading(String words, boolean isInFormat) {
+    this.words = words;
+    this.isInFormat = isInFormat;
+  }
+
+  /** Whether those formats' {@link JobFileRules} still have it, so that their records open. */
+  public boolean isInFormat() {
+    return isInFormat;
+  }
+
+  @Override
+  public String toString() {
+    return words;
+  }
+}
