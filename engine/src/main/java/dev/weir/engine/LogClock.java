@@ -27,6 +27,9 @@ public interface LogClock extends WorkerThread.Task {
   /** From now on, windows close on the clocks of these topics' leaders. For any thread. */
   default void follow(List<String> inputTopics) {}
 
-  /** Waits a little for a broker's stamp, before which the time is only this machine's guess. */
+  /**
+   * Waits for a broker's stamp, before which the time is only this machine's guess. A clock that
+   * places cuts throws Kafka's {@code TimeoutException} if none comes.
+   */
   void awaitFirstReading();
 }

@@ -75,16 +75,18 @@ public final class KafkaSettings {
           producer -> producer.close(Duration.ZERO));
 
   private final SharedClients shared = new SharedClients(this);
+  private final SharedClients sharedWithAllCopies;
   private final SpareConnections spares;
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
 
   public KafkaSettings(String bootstrap, Map<String, ?> fromUser) {
-    this(bootstrap, fromUser, new SpareConnections());
+    this(bootstrap, fromUser, null);
   }
 
-  private KafkaSettings(String bootstrap, Map<String, ?> fromUser, SpareConnections spares) {
-    this.spares = spares;
+  private KafkaSettings(String bootstrap, Map<String, ?> fromUser, KafkaSettings original) {
+    spares = original == null ? new SpareConnections() : original.spares;
+    sharedWithAllCopies = original == null ? shared : original.sharedWithAllCopies;
     this.bootstrap = bootstrap;
     this.fromUser.putAll(fromUser);
   }
@@ -110,7 +112,7 @@ public final class KafkaSettings {
 
   /** The same cluster, entered at other addresses. */
   public KafkaSettings at(String otherBootstrap) {
-    return new KafkaSettings(otherBootstrap, fromUser, spares);
+    return new KafkaSettings(otherBootstrap, fromUser, this);
   }
 
   /** The same cluster, with none of the clients that these settings share. */
@@ -120,7 +122,7 @@ public final class KafkaSettings {
 
   /** The same cluster, for when it answers but too slowly for the usual timeout of a request. */
   public KafkaSettings patient() {
-    KafkaSettings patient = new KafkaSettings(bootstrap, fromUser, spares);
+    KafkaSettings patient = new KafkaSettings(bootstrap, fromUser, this);
     patient.fromUser.put("request.timeout.ms", PATIENT_REQUEST_TIMEOUT_MS);
     return patient;
   }
@@ -135,6 +137,11 @@ public final class KafkaSettings {
 
   public SharedClients shared() {
     return shared;
+  }
+
+  /** For a client that believes nothing about topics, so that no copy needs a fresh one. */
+  public SharedClients sharedWithAllCopies() {
+    return sharedWithAllCopies;
   }
 
   /** The admin client that all users of these settings share. Each closes it when it is done. */

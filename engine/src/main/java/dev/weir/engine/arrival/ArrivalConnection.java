@@ -173,7 +173,7 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
       Question asked, Map<Integer, Long> starts, Map<Integer, Long> ends, Map<Integer, Extent> to) {
     int partition = asked.partition();
     if (starts.containsKey(partition) && ends.containsKey(partition)) {
-      int epoch = Math.max(asked.leaderEpoch(), offsets.latestEpochOf(partition));
+      int epoch = Math.max(asked.leaderEpoch(), offsets.leaders().lastProven().epochOf(partition));
       to.put(partition, new Extent(starts.get(partition), ends.get(partition), epoch));
     }
   }

@@ -8,6 +8,10 @@ import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.probe.LeaderOffsetsProbe;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,18 +54,21 @@ public final class ArrivalWindowInput implements InputSource {
   private void start() {
     Admin admin = setup.kafka().promptAdmin();
     closers.push(() -> admin.close(Duration.ZERO));
-    offsets = new InputOffsetLookups(admin, setup.partitions());
+    var leaders = new LeaderOffsetsProbe(setup.kafka(), setup.partitions().at(0).topic());
+    closers.push(leaders::close);
+    offsets = new InputOffsetLookups(admin, setup.partitions(), leaders);
+    TopicLeaders input = KafkaFutures.await(leaders.prove(TopicLeadersProbe.USUAL_PATIENCE));
     cuts = new CutsTopic(setup);
     try {
-      cuts.catchUp(offsets.description().partitions());
+      cuts.catchUp(input.partitions());
     } catch (RuntimeException e) {
       cuts.finish();
       throw e;
     }
     run("cuts", cuts);
-    new LostCutRestorer(setup, cuts).restoreIfLost(offsets.description());
+    new LostCutRestorer(setup, cuts).restoreIfLost(input);
     EndsAwaitingCut awaiting = new EndsAwaitingCut();
-    run("cutter", new BoundaryCutter(setup, offsets, cuts, awaiting));
+    run("cutter", new BoundaryCutter(setup, leaders, cuts, awaiting));
     MissedBoundaryCutter missed = new MissedBoundaryCutter(setup, offsets, cuts, awaiting);
     missed.catchUp();
     run("missed-cuts", missed);

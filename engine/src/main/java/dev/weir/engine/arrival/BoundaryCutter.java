@@ -8,25 +8,31 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.BoundaryEndReader.Reading;
-import dev.weir.engine.arrival.InputOffsetLookups.Description;
-import dev.weir.kafka.log.EpochEndLookups;
-import dev.weir.kafka.probe.CurrentLeaderEpochPoller;
+import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.probe.LeaderOffsetsProbe;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 
 /**
  * Reads the partitions' end offsets at each boundary, and proposes them as its cut. Every node does
  * so, and needs no election: the one that won last time goes at once, and the others a moment later
  * and only for partitions that are still uncut.
+ *
+ * <p>A cut rests on a proof of the partitions and their leaders that was asked for near its
+ * boundary. An older one would pass over a new partition, or believe a leader that has been
+ * deposed.
  */
 final class BoundaryCutter implements WorkerThread.Task {
   private static final long DESCRIBE_EVERY_MS = 1000;
+  private static final Duration PROOF_TIME = Duration.ofSeconds(1);
 
   /** The topic is described this long before a boundary, so that new partitions are cut too. */
   private static final long DESCRIBE_AHEAD_MS = 100;
@@ -38,37 +44,37 @@ final class BoundaryCutter implements WorkerThread.Task {
 
   private final CutSchedule schedule;
   private final LogClock clock;
-  private final InputOffsetLookups offsets;
+  private final LeaderOffsetsProbe leaders;
   private final CutsTopic cuts;
   private final EndsAwaitingCut awaiting;
-  private final CurrentLeaderEpochPoller leaders;
-  private final EpochEndLookups epochEnds;
-  private final TruncationCheck truncation;
+
+  /** Those that were asked for near the boundary. */
+  private final List<CompletableFuture<TopicLeaders>> proofs = new ArrayList<>();
 
   private long boundaryMs;
   private BoundaryEndReader reader;
 
   BoundaryCutter(
       InputSourceContext setup,
-      InputOffsetLookups offsets,
+      LeaderOffsetsProbe leaders,
       CutsTopic cuts,
       EndsAwaitingCut awaiting) {
     node = setup.node();
     clock = setup.clock();
-    this.offsets = offsets;
+    this.leaders = leaders;
     this.cuts = cuts;
     this.awaiting = awaiting;
-    leaders = new CurrentLeaderEpochPoller(setup.kafka(), offsets.input(), offsets::heardOfLeader);
-    epochEnds = new EpochEndLookups(leaders.brokers());
-    truncation = new TruncationCheck(epochEnds::endOf);
     schedule = cuts.schedule();
     prepareFor(schedule.boundaryBy(clock.nowMs()));
   }
 
   private void prepareFor(long nextMs) {
     boundaryMs = nextMs;
+    proofs.clear();
     reader =
-        new BoundaryEndReader(some -> offsets.ask(some, OffsetSpec.latest()), offsets::askLogEnds);
+        new BoundaryEndReader(
+            some -> leaders.ends(some, IsolationLevel.READ_COMMITTED),
+            some -> leaders.ends(some, IsolationLevel.READ_UNCOMMITTED));
   }
 
   @Override
@@ -78,24 +84,41 @@ final class BoundaryCutter implements WorkerThread.Task {
     long untilLookMs = schedule.lookAheadMs(boundaryMs) - nowMs;
     if (untilLookMs > 0) {
       prepareFor(boundaryMs); // An earlier look is too early if the clock has been set back.
-      offsets.describe();
-      leaders.watch(Math.min(DESCRIBE_EVERY_MS, untilLookMs));
+      var unused = leaders.prove(PROOF_TIME);
+      WorkerThread.rest(Math.min(DESCRIBE_EVERY_MS, untilLookMs));
       return;
-    } else if (leftMs > 0) {
-      reader.lookAhead(offsets.description().leaders().keySet());
+    }
+    if (proofs.isEmpty()) {
+      proofs.add(leaders.prove(PROOF_TIME));
+    }
+    if (leftMs > 0) {
+      reader.lookAhead(leaders.lastProven().led());
     }
     if (leftMs > DESCRIBE_AHEAD_MS) {
-      leaders.watch(leftMs - DESCRIBE_AHEAD_MS);
-      offsets.describe();
+      WorkerThread.rest(leftMs - DESCRIBE_AHEAD_MS);
+      proofs.add(leaders.prove(PROOF_TIME));
     } else if (leftMs > 0) {
-      leaders.watch(leftMs);
+      WorkerThread.rest(leftMs);
     } else {
       if (clock.nowMs() < schedule.missedMs(boundaryMs)) {
         awaitTurn();
-        cut();
+        if (awaitProof()) {
+          cut();
+        }
       }
       prepareFor(schedule.boundaryAfter(clock.nowMs()));
     }
+  }
+
+  private boolean awaitProof() {
+    while (proofs.stream()
+        .noneMatch(proof -> proof.isDone() && !proof.isCompletedExceptionally())) {
+      if (clock.nowMs() > schedule.missedMs(boundaryMs)) {
+        return false;
+      }
+      WorkerThread.rest(1);
+    }
+    return true;
   }
 
   private void awaitTurn() {
@@ -111,16 +134,16 @@ final class BoundaryCutter implements WorkerThread.Task {
    * cut proves a loss.
    */
   private void cut() {
-    Description topic = offsets.description();
+    TopicLeaders topic = leaders.lastProven();
     AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
     IntPredicate isBehind = p -> schedule.nextBoundaryMs(accepted.of(p)) < boundaryMs;
     reader.begin(
         IntStream.range(0, topic.partitions())
             .filter(p -> schedule.nextBoundaryMs(accepted.of(p)) <= boundaryMs)
-            .filter(p -> !isBehind.test(p) || topic.leaders().containsKey(p))
+            .filter(p -> !isBehind.test(p) || topic.leaderOf(p).isPresent())
             .boxed()
             .toList());
-    epochEnds.clear();
+    var truncation = new TruncationCheck(new EpochEndLookups(leaders));
     Map<Integer, Reading> unchecked = new HashMap<>();
     while (!reader.isDone() || !unchecked.isEmpty()) {
       Map<Integer, Reading> read = gather();
@@ -136,7 +159,7 @@ final class BoundaryCutter implements WorkerThread.Task {
               unchecked.put(partition, reading);
             }
           });
-      List<WindowBoundaryCut.End> ends = takeChecked(unchecked, accepted);
+      List<WindowBoundaryCut.End> ends = takeChecked(truncation, unchecked, accepted);
       if (!ends.isEmpty()) {
         long afterMs = schedule.boundaryBefore(boundaryMs);
         int count = topic.partitions();
@@ -145,7 +168,7 @@ final class BoundaryCutter implements WorkerThread.Task {
                 new WindowBoundaryCut(
                     afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
       }
-      leaders.brokers().poll(1);
+      WorkerThread.rest(1);
     }
   }
 
@@ -160,8 +183,8 @@ final class BoundaryCutter implements WorkerThread.Task {
   }
 
   /** A reading stays unchecked until a new leader has said whether the log was truncated. */
-  private List<WindowBoundaryCut.End> takeChecked(
-      Map<Integer, Reading> unchecked, AcceptedCuts accepted) {
+  private static List<WindowBoundaryCut.End> takeChecked(
+      TruncationCheck truncation, Map<Integer, Reading> unchecked, AcceptedCuts accepted) {
     List<WindowBoundaryCut.End> ends = new ArrayList<>();
     unchecked.forEach(
         (partition, reading) ->
@@ -174,7 +197,5 @@ final class BoundaryCutter implements WorkerThread.Task {
   }
 
   @Override
-  public void finish() {
-    leaders.close();
-  }
+  public void finish() {}
 }

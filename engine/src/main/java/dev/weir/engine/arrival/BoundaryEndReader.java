@@ -77,7 +77,10 @@ final class BoundaryEndReader {
   }
 
   private Optional<Reading> judge(int partition, ListOffsetsResultInfo end) {
-    if (answerOf(early.get(partition)).filter(was -> was.offset() <= end.offset()).isPresent()) {
+    // The early look may have gone to a leader that the proof then showed to be deposed.
+    if (answerOf(early.get(partition))
+        .filter(was -> was.leaderEpoch().equals(end.leaderEpoch()) && was.offset() <= end.offset())
+        .isPresent()) {
       return Optional.of(new Reading(end, end.offset()));
     }
     return Optional.ofNullable(lateEnds.get(partition))

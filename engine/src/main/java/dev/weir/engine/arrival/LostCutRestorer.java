@@ -6,6 +6,7 @@ import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.log.TopicLeaders;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -34,7 +35,7 @@ final class LostCutRestorer {
   /**
    * It also finishes what another process has begun. A new job has no decisions, and so no work.
    */
-  void restoreIfLost(InputOffsetLookups.Description input) {
+  void restoreIfLost(TopicLeaders input) {
     AcceptedCuts found = cuts.accepted();
     if (!found.partitions().isEmpty() && !found.lastWriter().equals(CutsFromDecisions.WRITER)) {
       return;

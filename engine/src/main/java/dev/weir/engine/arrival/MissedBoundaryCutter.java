@@ -1,5 +1,9 @@
 package dev.weir.engine.arrival;
 
+import static dev.weir.engine.arrival.InputOffsetLookups.gather;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
@@ -17,12 +21,10 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.arrival.InputOffsetLookups.Description;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.BrokerClient;
-import dev.weir.kafka.log.EpochEndLookups;
+import dev.weir.kafka.log.TopicLeaders;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,7 +42,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -253,11 +254,15 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     }
   }
 
+  /** The topic is proven after the boundaries, so a partition that it lacks was empty at them. */
   private boolean cutSome() {
-
-    Description topic = offsets.description();
-    AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
     long lastMs = schedule.lastMissedMs(clock.nowMs());
+    TopicLeaders known = offsets.leaders().lastProven();
+    if (partitionsToCut(known, cuts.accepted().ofTopic(known.topicId()), lastMs).isEmpty()) {
+      return false;
+    }
+    TopicLeaders topic = KafkaFutures.await(offsets.leaders().prove(CHECK_PATIENCE));
+    AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
     List<Behind> behind = partitionsBehind(topic, accepted, lastMs);
     long firstMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(0);
     Future<?> saved = null;
@@ -290,16 +295,14 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return schedule.nextBoundaryMs(accepted.of(partition.end.partition())) >= partition.nextMs;
   }
 
-  private List<Behind> partitionsBehind(Description topic, AcceptedCuts accepted, long lastMs) {
+  private List<Behind> partitionsBehind(TopicLeaders topic, AcceptedCuts accepted, long lastMs) {
     List<Integer> partitions = partitionsToCut(topic, accepted, lastMs);
     List<Behind> behind = new ArrayList<>();
     if (!partitions.isEmpty()) {
       history.refresh(); // The panes may have changed their length while this node was away.
-      var ends = list(partitions, OffsetSpec.latest());
-      var checked = checked(ends, accepted);
-      var logEnds =
-          KafkaFutures.await(InputOffsetLookups.gather(offsets.askLogEnds(checked.keySet())));
-      list(List.copyOf(logEnds.keySet()), OffsetSpec.earliest())
+      var checked = checked(gather(offsets.leaders().ends(partitions, READ_COMMITTED)), accepted);
+      var logEnds = gather(offsets.leaders().ends(checked.keySet(), READ_UNCOMMITTED));
+      gather(offsets.leaders().starts(logEnds.keySet()))
           .forEach(
               (p, start) ->
                   behind.add(
@@ -312,7 +315,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return behind;
   }
 
-  private List<Integer> partitionsToCut(Description topic, AcceptedCuts accepted, long lastMs) {
+  private List<Integer> partitionsToCut(TopicLeaders topic, AcceptedCuts accepted, long lastMs) {
     Map<Integer, Long> missedMs = new TreeMap<>();
     IntStream.range(0, topic.partitions())
         .forEach(p -> missedMs.put(p, schedule.nextBoundaryMs(accepted.of(p))));
@@ -321,7 +324,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     List<Integer> ownTurn = cuts.sightings().mayCut(missedMs, wasRead, clock.nowMs());
     return missedMs.keySet().stream()
         .filter(p -> isStarting || accepted.of(p).isEmpty() || ownTurn.contains(p))
-        .filter(topic.leaders()::containsKey)
+        .filter(p -> topic.leaderOf(p).isPresent())
         .toList();
   }
 
@@ -333,7 +336,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   /** A result may have used partials whose checkpoints were never committed. */
-  private void notePublished(Description topic, List<Behind> behind) {
+  private void notePublished(TopicLeaders topic, List<Behind> behind) {
     NavigableMap<Long, Integer> shards = new TreeMap<>();
     behind.stream()
         .map(each -> schedule.boundaryBefore(each.nextMs))
@@ -354,13 +357,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       Map<Integer, ListOffsetsResultInfo> ends, AcceptedCuts accepted) {
     Map<Integer, WindowBoundaryCut.End> checked = new HashMap<>();
     long giveUpNs = System.nanoTime() + CHECK_PATIENCE.toNanos();
-    try (BrokerClient brokers = new BrokerClient(kafka, offsets.input())) {
-      TruncationCheck truncation = new TruncationCheck(new EpochEndLookups(brokers)::endOf);
-      while (checked.size() < ends.size() && System.nanoTime() < giveUpNs) {
-        ends.forEach(
-            (p, end) -> truncation.endOf(p, end, accepted.of(p)).ifPresent(e -> checked.put(p, e)));
-        brokers.poll(checked.size() < ends.size() ? CHECK_POLL_MS : 0);
-      }
+    var truncation = new TruncationCheck(new EpochEndLookups(offsets.leaders()));
+    while (checked.size() < ends.size() && System.nanoTime() < giveUpNs) {
+      ends.forEach(
+          (p, end) -> truncation.endOf(p, end, accepted.of(p)).ifPresent(e -> checked.put(p, e)));
+      WorkerThread.rest(checked.size() < ends.size() ? CHECK_POLL_MS : 0);
     }
     return checked;
   }
@@ -369,7 +370,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
    * The cut for the oldest missed boundary and for any later ones with the same offsets. Null if
    * none is left. A partition whose leader is away is dropped, and holds up no other.
    */
-  private WindowBoundaryCut nextCut(Description topic, List<Behind> behind, long lastMs) {
+  private WindowBoundaryCut nextCut(TopicLeaders topic, List<Behind> behind, long lastMs) {
     long nextMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(Long.MAX_VALUE);
     if (nextMs > lastMs) {
       return null;
@@ -378,10 +379,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     List<Behind> moving = new ArrayList<>(due);
     moving.removeIf(
         each -> each.movesToEndThatWasRead(topic.topicId()) || each.at.timestampMs() >= nextMs);
-    var found =
-        list(
-            moving.stream().map(each -> each.end.partition()).toList(),
-            OffsetSpec.forTimestamp(nextMs));
+    List<Integer> searched = moving.stream().map(each -> each.end.partition()).toList();
+    var found = gather(offsets.leaders().firstFrom(searched, nextMs));
     if (behind.removeIf(
         each -> moving.contains(each) && !each.search(found.get(each.end.partition())))) {
       return nextCut(topic, behind, lastMs);
@@ -408,7 +407,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
    * Timestamps that run ahead would place a cut before offsets that readers have already reported.
    * If their checkpoints cannot be had, readers withdraw such a window, and it is recounted.
    */
-  private Map<Integer, Checkpoint> checkpoints(Description topic, List<Behind> behind) {
+  private Map<Integer, Checkpoint> checkpoints(TopicLeaders topic, List<Behind> behind) {
     JobHistory versions = history.get();
     Map<Integer, Checkpoint> found = new HashMap<>();
     behind.stream()
@@ -431,11 +430,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   private boolean answers(int partition) {
-    return !list(List.of(partition), OffsetSpec.latest()).isEmpty();
-  }
-
-  private Map<Integer, ListOffsetsResultInfo> list(List<Integer> partitions, OffsetSpec spec) {
-    return KafkaFutures.await(offsets.list(partitions, spec));
+    return !gather(offsets.leaders().ends(List.of(partition), READ_COMMITTED)).isEmpty();
   }
 
   private ProducerTimestampReader probe() {

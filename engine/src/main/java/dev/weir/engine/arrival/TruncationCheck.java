@@ -14,8 +14,11 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
  */
 record TruncationCheck(EpochEnds epochEnds) {
 
-  /** See {@link dev.weir.kafka.log.EpochEndLookups#endOf}. */
   interface EpochEnds {
+    /**
+     * The offset after the last record that the leader in one epoch has of an earlier epoch, or of
+     * any before that. It is empty until the answer has come, so ask again.
+     */
     OptionalLong endOf(int partition, int earlierEpoch, int leaderEpoch);
   }
 
@@ -27,6 +30,9 @@ record TruncationCheck(EpochEnds epochEnds) {
       int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
     int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
     int cutEpoch = before.lastLeaderEpoch();
+    if (epoch >= 0 && epoch < cutEpoch) {
+      return Optional.empty(); // A deposed leader lacks what its successor has taken.
+    }
     boolean truncated = latest.offset() < before.lastOffset();
     if (!truncated && before.lastOffset() > 0 && cutEpoch >= 0 && epoch > cutEpoch) {
       OptionalLong keptTo = epochEnds.endOf(partition, cutEpoch, epoch);

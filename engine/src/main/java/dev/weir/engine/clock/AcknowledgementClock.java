@@ -13,6 +13,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,10 @@ public final class AcknowledgementClock implements LogClock {
   private static final long EVERY_MS = 2000;
   private static final long RETRY_MS = 50;
   private static final long SILENCE_MS = 2000;
-  private static final long FIRST_READING_PATIENCE_MS = 3000;
+  private static final long QUICK_READINGS_MS = 3000;
+
+  /** Longer than Kafka takes to replace a broker. */
+  private static final long FIRST_READING_PATIENCE_MS = 30_000;
 
   /** The first round trip is slow, since it connects, and so says little. */
   private static final int QUICK_READINGS = 3;
@@ -82,8 +86,11 @@ public final class AcknowledgementClock implements LogClock {
 
   @Override
   public void awaitFirstReading() {
-    long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
-    while (readingCount < QUICK_READINGS && monotonicMs() < giveUpMs) {
+    long beganMs = monotonicMs();
+    while (readingCount < (monotonicMs() - beganMs < QUICK_READINGS_MS ? QUICK_READINGS : 1)) {
+      if (monotonicMs() - beganMs > FIRST_READING_PATIENCE_MS) {
+        throw new TimeoutException("Cannot read the time from the broker that leads " + topic);
+      }
       WorkerThread.rest(10);
     }
   }

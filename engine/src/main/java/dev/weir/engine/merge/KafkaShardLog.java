@@ -32,7 +32,9 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.log.KafkaInternalRules;
-import dev.weir.kafka.probe.PartitionCountProbe;
+import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.log.TopicQuorum;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -55,7 +58,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
-  private static final long COUNT_ANSWER_MS = 3000;
+  private static final Duration COUNT_ANSWER_TIME = Duration.ofSeconds(3);
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -68,7 +71,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final int shard;
   private final ShardConsumer consumer;
   private final PartitionCountWatcher partitionCount;
-  private final List<PartitionCountProbe> countProbes;
+  private final TopicLeadersProbe inputProbe;
   private final WindowOffsetLookups offsetLookups;
   private final DecisionLookups decisionLookups;
 
@@ -118,10 +121,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
-    countProbes =
-        context.compiled().job().topics().stream()
-            .map(topic -> new PartitionCountProbe(context.kafka(), topic))
-            .toList();
+    inputProbe = new TopicLeadersProbe(context.kafka());
     decisionLookups = new DecisionLookups(context, shard);
     ownAdmin = context.ownAdminIfFar();
     Admin admin = ownAdmin.orElse(context.admin());
@@ -384,16 +384,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     receipts.begin(ResultLayout.of(context.compiled().job(), context.manifest().format()));
     receipts.stopAt(
         duesMs(decision).min().orElse(Transactions.NO_DEADLINE) - DeadlineSchedule.LATE_MARGIN_MS);
-    Node asked = askForPartitionCount(null);
+    var inputs = askForPartitionCounts();
     var last = transaction.send(rendered.records(), pane, recorded, ledger);
     turns.leave();
     receipts.flush();
     // Going by this time too, the replica aborts a result that was cut short, whatever the clock
     // does.
     long stampMs = Math.max(KafkaFutures.await(last).timestamp(), receipts.stoppedMs().orElse(0));
-    if (askForPartitionCount(asked) != null) {
-      requireEveryPartition(recorded);
-    }
+    requireEveryPartition(recorded, inputs);
     if (shard == 0 && context.compiled().job().composes()) {
       receipts.awaitEarlierTransactions(); // The composer writes here too.
     }
@@ -405,28 +403,24 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         && record.topic().equals(context.topics().results());
   }
 
-  /** Asks the shard's leader unless it has been asked, and gives it; null if none is known. */
-  private Node askForPartitionCount(Node asked) {
-    Node leader = consumer.leaderIn(ledgerLeaders());
-    if (leader == null || leader.isEmpty()) {
-      return null;
-    }
-    if (!leader.equals(asked)) {
-      for (int source = 0; source < countProbes.size(); source++) {
-        countProbes.get(source).ask(leader, partitionCount.of(source).topicId());
-      }
-    }
-    return leader;
+  /** By source. */
+  private List<CompletableFuture<TopicLeaders>> askForPartitionCounts() {
+    return context.compiled().job().topics().stream()
+        .map(topic -> inputProbe.ask(topic, TopicLeadersProbe.USUAL_PATIENCE))
+        .toList();
   }
 
-  /**
-   * The count that the result was drafted with may have come from a broker that is split from the
-   * others. The one that has just acknowledged the result is not.
-   */
-  private void requireEveryPartition(MergeDecision decision) {
-    for (int source = 0; source < countProbes.size(); source++) {
+  /** The count that the result was drafted with may have come from a broker that is out of date. */
+  private void requireEveryPartition(
+      MergeDecision decision, List<CompletableFuture<TopicLeaders>> inputs) {
+    for (int source = 0; source < inputs.size(); source++) {
       String topic = context.compiled().job().topics().get(source);
-      int partitions = countProbes.get(source).count(COUNT_ANSWER_MS);
+      if (!KafkaFutures.isDoneWithin(inputs.get(source), COUNT_ANSWER_TIME)) {
+        throw TopicQuorum.unanswered(topic);
+      }
+      TopicLeaders proven = KafkaFutures.await(inputs.get(source));
+      boolean isSame = proven.topicId().equals(InputIds.of(decision.inputId(), source));
+      int partitions = isSame ? proven.partitions() : 0;
       if (partitions > context.partitions().countBelow(decision.used().size(), topic)) {
         partitionCount.of(source).hasAtLeast(InputIds.of(decision.inputId(), source), partitions);
         throw new TimeoutException("The input has partitions that this result overlooks");
@@ -493,7 +487,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     resign();
     writer.close();
     spool.clear();
-    countProbes.forEach(PartitionCountProbe::close);
+    inputProbe.close();
     plans.close();
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();

@@ -133,7 +133,12 @@ public final class Node implements AutoCloseable {
     closers.push(producer::close);
     closers.push(new ProbeClient(kafka)::close); // Its connections outlast each claim.
 
-    clock.awaitFirstReading();
+    retrier.waitFor(
+        "the time from Kafka",
+        () -> {
+          clock.awaitFirstReading();
+          return clock;
+        });
     JobHistory agreed = bootstrap.agree(producer, options, clock);
     bootstrap.createShardedTopics(agreed);
     var traffic = new ZoneTrafficMetrics(admin, options.zone(), meters);

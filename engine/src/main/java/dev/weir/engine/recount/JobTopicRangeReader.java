@@ -20,7 +20,8 @@ import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.probe.PartitionCountProbe;
+import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,9 +43,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
@@ -52,8 +51,6 @@ public final class JobTopicRangeReader implements AutoCloseable {
 
   /** A decision is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 15_000;
-
-  private static final long COUNT_ANSWER_MS = 1000;
 
   private final KafkaSettings kafka;
   private final Admin admin;
@@ -282,31 +279,17 @@ public final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /**
-   * The most partitions that a description or two of its brokers know of. One that is split from
-   * the others has an old count, which would leave events out, or look like a topic that was made
-   * again.
+   * A description may be from a broker that is split from the others. Its old count would leave
+   * events out, or look like a topic that was made again.
    */
   static int partitionsOf(KafkaSettings kafka, TopicDescription topic) {
-    List<Node> brokers =
-        topic.partitions().stream()
-            .flatMap(partition -> partition.isr().stream())
-            .filter(broker -> !broker.isEmpty())
-            .distinct()
-            .toList();
-    int most = topic.partitions().size();
-    int answers = 0;
-    try (var probe = new PartitionCountProbe(kafka, topic.name())) {
-      for (int i = 0; brokers.size() > 1 && i < brokers.size() && answers < 2; i++) {
-        try {
-          probe.ask(brokers.get(i), topic.topicId().toString());
-          most = Math.max(most, probe.count(COUNT_ANSWER_MS));
-          answers++;
-        } catch (TimeoutException | ConfigException unreachable) {
-          // The next is asked instead.
-        }
-      }
+    TopicLeaders proven = TopicLeadersProbe.await(kafka, topic.name());
+    if (!proven.topicId().equals(topic.topicId().toString())) {
+      throw new TimeoutException(
+          "A broker describes a topic %s that has been deleted. Is it cut off from the others?"
+              .formatted(topic.name()));
     }
-    return most;
+    return Math.max(topic.partitions().size(), proven.partitions());
   }
 
   public TopicDescription describe(String topic) {

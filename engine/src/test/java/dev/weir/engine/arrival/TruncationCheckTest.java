@@ -42,6 +42,11 @@ class TruncationCheckTest {
     assertThat(check(399, 4, OptionalLong.empty())).contains(new End(0, 399, 4, true));
   }
 
+  @Test
+  void anEndFromAnEarlierEpochThanTheLastCutIsNoNews() {
+    assertThat(check(100, 2, OptionalLong.empty())).isEmpty();
+  }
+
   private static Optional<End> check(long end, int epoch, OptionalLong endOfCutsEpoch) {
     return new TruncationCheck((partition, earlierEpoch, leaderEpoch) -> endOfCutsEpoch)
         .endOf(0, new ListOffsetsResultInfo(end, -1, Optional.of(epoch)), CUTS);

@@ -2,6 +2,7 @@ package dev.weir.kafka.follow;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.RecordSink.Damage;
+import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.SuccessorProbe;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
  * the one class that takes records from Kafka's consumer. A {@link TopicFollower} steps one on a
  * shared thread, and a writer that must know how far it has read steps its own.
  *
+ * <p>Its partition counts and offsets are those of proven leaders, and its steps leave a leader
+ * that was deposed unawares.
+ *
  * <p>Every method throws a {@link KafkaException} if Kafka refuses, or makes no progress for the
  * reader's patience. For one thread.
  */
@@ -46,8 +51,8 @@ public final class TopicReader implements AutoCloseable {
   /** For each partition that it steps through, the offset after the last record handed over. */
   private final Map<TopicPartition, Long> handedTo = new HashMap<>();
 
-  /** Null unless it is {@link #lasting}. */
-  private SuccessorProbe successors;
+  /** Empty on a consumer that is not Kafka's own. */
+  private final Optional<SuccessorProbe> successors;
 
   /** One that reads committed records. */
   public TopicReader(KafkaSettings kafka) {
@@ -63,6 +68,10 @@ public final class TopicReader implements AutoCloseable {
     this.kafka = kafka;
     this.consumer = consumer;
     this.patience = patience;
+    successors =
+        consumer instanceof KafkaConsumer<?, ?> stock
+            ? Optional.of(new SuccessorProbe(kafka, stock))
+            : Optional.empty();
   }
 
   /** One for going on past the end, which lets an idle broker hold its fetches. */
@@ -72,18 +81,18 @@ public final class TopicReader implements AutoCloseable {
     return lasting(kafka, kafka.consumer(settings));
   }
 
-  /** The same on a consumer, which it takes over. It leaves a leader that was deposed unawares. */
+  /** The same on a consumer, which it takes over. */
   public static TopicReader lasting(KafkaSettings kafka, KafkaConsumer<byte[], byte[]> consumer) {
-    var reader = new TopicReader(kafka, consumer, Duration.ofMinutes(1));
-    reader.successors = new SuccessorProbe(kafka, consumer);
-    return reader;
+    return new TopicReader(kafka, consumer, Duration.ofMinutes(1));
   }
 
   /** In order; empty if there is no such topic. */
   public List<TopicPartition> partitionsOf(String topic) {
-    return IntStream.range(0, consumer.partitionsFor(topic, patience).size())
-        .mapToObj(number -> new TopicPartition(topic, number))
-        .toList();
+    int count =
+        prove(topic)
+            .map(TopicLeaders::partitions)
+            .orElseGet(() -> consumer.partitionsFor(topic, patience).size());
+    return IntStream.range(0, count).mapToObj(number -> new TopicPartition(topic, number)).toList();
   }
 
   /** The leaders of a topic's partitions, as far as it knows them without asking. */
@@ -100,7 +109,7 @@ public final class TopicReader implements AutoCloseable {
   }
 
   public Map<TopicPartition, Long> starts(List<TopicPartition> partitions) {
-    return consumer.beginningOffsets(partitions, patience);
+    return fromProvenLeaders(partitions, () -> consumer.beginningOffsets(partitions, patience));
   }
 
   public long end(TopicPartition partition) {
@@ -108,13 +117,38 @@ public final class TopicReader implements AutoCloseable {
   }
 
   public Map<TopicPartition, Long> ends(List<TopicPartition> partitions) {
-    return consumer.endOffsets(partitions, patience);
+    return fromProvenLeaders(partitions, () -> consumer.endOffsets(partitions, patience));
+  }
+
+  /**
+   * A consumer learns of a topic's leaders only with its first question, and can be corrected only
+   * then. So that question is put twice.
+   */
+  private <T> T fromProvenLeaders(List<TopicPartition> partitions, Supplier<T> question) {
+    if (successors.isEmpty()) {
+      return question.get();
+    }
+    SuccessorProbe probe = successors.get();
+    if (!probe.knowsLeadersOf(partitions)) {
+      T first = question.get();
+      if (probe.isOnlyBroker()) {
+        return first;
+      }
+    }
+    partitions.stream().map(TopicPartition::topic).distinct().forEach(this::prove);
+    return question.get();
+  }
+
+  private Optional<TopicLeaders> prove(String topic) {
+    return successors.flatMap(probe -> probe.prove(topic, patience));
   }
 
   /** The first offset that is stamped at or after a time, if there is one. */
   public OptionalLong offsetAt(TopicPartition partition, long timeMs) {
+    var times = Map.of(partition, Math.max(0, timeMs));
     var found =
-        consumer.offsetsForTimes(Map.of(partition, Math.max(0, timeMs)), patience).get(partition);
+        fromProvenLeaders(List.of(partition), () -> consumer.offsetsForTimes(times, patience))
+            .get(partition);
     return found == null ? OptionalLong.empty() : OptionalLong.of(found.offset());
   }
 
@@ -223,9 +257,7 @@ public final class TopicReader implements AutoCloseable {
       java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> each,
       Function<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> atDamage,
       Duration wait) {
-    if (successors != null) {
-      successors.check(handedTo.keySet());
-    }
+    successors.ifPresent(probe -> probe.check(handedTo.keySet()));
     Iterable<ConsumerRecord<byte[], byte[]>> records;
     try {
       records = consumer.poll(wait);
@@ -294,7 +326,11 @@ public final class TopicReader implements AutoCloseable {
   private TopicPartition blamedBy(KafkaException e) {
     String text = String.valueOf(e.getMessage());
     return consumer.assignment().stream()
-        .filter(each -> text.contains(" from " + each + ". If needed, please seek past the record"))
+        .filter(
+            each ->
+                text.contains(" from " + each + ". If needed, please seek past the record")
+                    || (text.startsWith("Encountered corrupt message")
+                        && text.endsWith(" " + each)))
         .findAny()
         .orElseThrow(() -> e);
   }
@@ -339,9 +375,7 @@ public final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
-    if (successors != null) {
-      successors.close();
-    }
+    successors.ifPresent(SuccessorProbe::close);
     KafkaSettings.closeNow(consumer);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -62,6 +63,7 @@ public final class BrokerClient implements AutoCloseable {
 
   private static final long DOUBT_BACKOFF_MS = 150;
   private static final int MOST_IN_FLIGHT = 10;
+  private static final int LONG_QUEUE = 100;
   private static final int SYSTEM_DEFAULT = -1;
 
   /**
@@ -254,9 +256,30 @@ public final class BrokerClient implements AutoCloseable {
     return Optional.ofNullable(metadata.fetch().nodeById(id));
   }
 
+  /** At first these are the bootstrap addresses. */
+  List<Node> allBrokers() {
+    return metadata.fetch().nodes();
+  }
+
+  /** Whether so many requests wait for a broker that one more would only add to the pile. */
+  boolean isBackedUp(Node broker) {
+    return waiting.containsKey(broker) && waiting.get(broker).size() >= LONG_QUEUE;
+  }
+
+  /** Asks a {@link TopicQuorum}, and leaves any leader that it shows to have been replaced. */
+  CompletableFuture<TopicLeaders> proveLeaders(String topic) {
+    return TopicQuorum.ask(this, topic)
+        .thenApply(
+            proven -> {
+              proven.teach(metadata);
+              leaders.clear();
+              return proven;
+            });
+  }
+
   /** One at random, which at first is a bootstrap address. */
   public Optional<Node> anyBroker() {
-    List<Node> all = metadata.fetch().nodes();
+    List<Node> all = allBrokers();
     return all.isEmpty()
         ? Optional.empty()
         : Optional.of(all.get(ThreadLocalRandom.current().nextInt(all.size())));

@@ -46,6 +46,7 @@ public final class Fetcher {
   private final InputPartitions partitions;
   private final IsolationLevel isolation;
   private final boolean isInput;
+  private final LossConfirmations losses;
   private final RecordIterator iterator = new RecordIterator();
   private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
   private final Map<String, FetchShare> shares = new HashMap<>();
@@ -59,6 +60,7 @@ public final class Fetcher {
     this.isInput = isInput;
     this.brokers = brokers;
     partitions = brokers.partitions();
+    losses = new LossConfirmations(brokers);
     this.isolation = isolation;
   }
 
@@ -189,23 +191,29 @@ public final class Fetcher {
             // Newer versions of the response name a topic by its id alone.
             String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
             for (var part : topic.partitions()) {
-              answers.put(partitions.numberOf(name, part.partitionIndex()), parse(part));
+              var asked = request.fetchData().get(new TopicPartition(name, part.partitionIndex()));
+              answers.put(partitions.numberOf(name, part.partitionIndex()), parse(asked, part));
               bytes += FetchResponse.recordsSize(part);
             }
           }
           BrokerTraffic.INPUT.add(broker.id(), isInput ? bytes : 0);
           meter.accept(
               brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0)));
+          losses.screen(request.fetchData(), answers);
           handler.accept(answers);
         });
   }
 
-  private Fetched<FetchedBatch> parse(FetchResponseData.PartitionData data) {
+  private Fetched<FetchedBatch> parse(
+      FetchRequest.PartitionData asked, FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
       throw error.exception("Not authorised to read " + partitions);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       return Fetched.failed(Outcome.OUT_OF_RANGE);
+    } else if (error == Errors.CORRUPT_MESSAGE) {
+      // The broker met a damaged header on its way to the offset, and says nothing of the end.
+      return new Fetched<>(Outcome.READ, List.of(), asked.fetchOffset + 1, 0);
     } else if (error != Errors.NONE) {
       brokers.refresh();
       return Fetched.failed(Outcome.RETRY);

@@ -12,9 +12,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
@@ -79,6 +81,24 @@ public final class OffsetRequests {
   /** The first offset that each partition still holds. */
   public void starts(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
     offsetsAt(ListOffsetsRequest.EARLIEST_TIMESTAMP, broker, questions, handler);
+  }
+
+  /** The offset that each question's time stands for, as an admin client would give it. */
+  public void offsets(
+      Node broker,
+      List<Question> questions,
+      Consumer<Map<Integer, ListOffsetsResultInfo>> handler) {
+    list(
+        broker,
+        questions,
+        found ->
+            handler.accept(
+                found.keySet().stream().collect(toMap(p -> p, p -> infoOf(found.get(p))))));
+  }
+
+  private static ListOffsetsResultInfo infoOf(ListOffsetsPartitionResponse found) {
+    var epoch = Optional.of(found.leaderEpoch()).filter(number -> number >= 0);
+    return new ListOffsetsResultInfo(found.offset(), found.timestamp(), epoch);
   }
 
   private void offsetsAt(

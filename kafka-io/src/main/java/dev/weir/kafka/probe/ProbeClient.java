@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,6 +45,14 @@ public final class ProbeClient implements AutoCloseable {
       }
     }
 
+    /** A retry may come after the last user has gone, and is then dropped. */
+    void submit(Consumer<BrokerClient> task) {
+      if (!isStopped) {
+        tasks.add(task);
+        brokers.wakeUp();
+      }
+    }
+
     void stop() {
       isStopped = true;
       brokers.wakeUp();
@@ -52,13 +62,17 @@ public final class ProbeClient implements AutoCloseable {
   private final SharedClients.Lease<Loop> loop;
 
   public ProbeClient(KafkaSettings kafka) {
-    loop = kafka.shared().lease(KIND);
+    loop = kafka.sharedWithAllCopies().lease(KIND);
+  }
+
+  /** For a retry that does not block. */
+  static Executor after(long delayMs) {
+    return CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run);
   }
 
   /** Runs a task, and later its handlers, on the client's thread. None of them may block. */
   public void execute(Consumer<BrokerClient> task) {
-    loop.get().tasks.add(task);
-    loop.get().brokers.wakeUp();
+    loop.get().submit(task);
   }
 
   /** The same, and waits for the task itself. */

@@ -1,18 +1,18 @@
 package dev.weir.kafka.probe;
 
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.connect.StockClients;
+import dev.weir.kafka.log.TopicLeaders;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.Metadata;
-import org.apache.kafka.clients.Metadata.LeaderIdAndEpoch;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +39,7 @@ public final class SuccessorProbe implements AutoCloseable {
   private final Set<Node> asking = ConcurrentHashMap.newKeySet();
 
   private ProbeClient client;
+  private TopicLeadersProbe quorum;
   private long askedNs = System.nanoTime();
   private int turn;
 
@@ -81,28 +82,43 @@ public final class SuccessorProbe implements AutoCloseable {
 
   /** Runs on the probes' thread, which Kafka's metadata allows. */
   private void heed(MetadataResponse answer) {
-    Map<TopicPartition, LeaderIdAndEpoch> successors = new HashMap<>();
-    for (var topic : answer.topicMetadata()) {
-      for (var told : topic.partitionMetadata()) {
-        // The epochs of a topic that was made again say nothing of this one's.
-        if (topic.topicId().equals(believed.topicIds().get(topic.topic()))
-            && told.leaderEpoch.orElse(-1)
-                > believed.currentLeader(told.topicPartition).epoch.orElse(-1)) {
-          successors.put(
-              told.topicPartition, new LeaderIdAndEpoch(told.leaderId, told.leaderEpoch));
-        }
-      }
+    answer
+        .topicMetadata()
+        .forEach(told -> TopicLeaders.of(told, answer.brokersById()).teach(believed));
+  }
+
+  /**
+   * Waits for proof of a topic's partitions and leaders, and moves the consumer on to those
+   * leaders. Empty if the consumer has been told of only one broker, so that there is no other to
+   * ask.
+   */
+  public Optional<TopicLeaders> prove(String topic, Duration patience) {
+    if (isOnlyBroker()) {
+      return Optional.empty();
     }
-    if (!successors.isEmpty()) {
-      believed.updatePartitionLeadership(successors, List.copyOf(answer.brokers()));
-      believed.requestUpdate(true);
-    }
+    quorum = quorum == null ? new TopicLeadersProbe(kafka) : quorum;
+    TopicLeaders proven = KafkaFutures.await(quorum.ask(topic, patience));
+    proven.teach(believed);
+    return Optional.of(proven);
+  }
+
+  /** Whether the consumer has been told of a cluster of one broker. */
+  public boolean isOnlyBroker() {
+    return believed.fetch().nodes().size() < 2 && !believed.fetch().isBootstrapConfigured();
+  }
+
+  /** Whether the consumer has ever been told who leads each of these. */
+  public boolean knowsLeadersOf(Collection<TopicPartition> partitions) {
+    return partitions.stream().allMatch(each -> believed.fetch().partition(each) != null);
   }
 
   @Override
   public void close() {
     if (client != null) {
       client.close();
+    }
+    if (quorum != null) {
+      quorum.close();
     }
   }
 }

@@ -4,8 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.Fetcher;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.StubBroker;
 import java.io.IOException;
@@ -15,13 +22,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -36,6 +48,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +76,7 @@ class TopicEndsProbeTest {
 
   private final List<Broker> brokers = new ArrayList<>();
   private final CompletableFuture<Void> testEnded = new CompletableFuture<>();
+  private KafkaSettings kafka;
   private TopicEndsProbe probe;
 
   @BeforeEach
@@ -71,7 +85,7 @@ class TopicEndsProbeTest {
       brokers.add(new Broker(id));
     }
     brokers.forEach(broker -> StubBroker.accept(broker.server, 0, broker::answer));
-    var kafka = new KafkaSettings(KafkaInternalRules.address(brokers.get(0).node), Map.of());
+    kafka = new KafkaSettings(KafkaInternalRules.address(brokers.get(0).node), Map.of());
     probe = new TopicEndsProbe(kafka, TOPIC);
   }
 
@@ -188,6 +202,99 @@ class TopicEndsProbeTest {
         .hasMessageContaining(TOPIC);
   }
 
+  @Test
+  void aReaderTakesNoEndFromADeposedLeader() {
+    var partition = new TopicPartition(TOPIC, 0);
+    try (var reader = new TopicReader(kafka)) {
+      assertThat(reader.end(partition)).isEqualTo(10);
+      othersElectASuccessor();
+      assertThat(reader.end(partition)).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void aReaderCountsAPartitionThatOneBrokerHasNotHeardOf() {
+    try (var reader = new TopicReader(kafka)) {
+      reader.end(new TopicPartition(TOPIC, 0));
+      var grown = new Belief(Errors.NONE, 2, 0, 1, FIRST.inSync());
+      brokers.subList(1, 3).forEach(broker -> broker.belief = grown);
+      assertThat(reader.partitionsOf(TOPIC)).hasSize(2);
+    }
+  }
+
+  @Test
+  void aCutterAsksTheSuccessorOfALeaderThatIsFrozen() {
+    try (var leaders = new LeaderOffsetsProbe(kafka, TOPIC)) {
+      assertThat(leaders.prove(LONG).join().epochOf(0)).isEqualTo(1);
+      brokers.get(0).beforeDescribing = testEnded::join;
+      othersElectASuccessor();
+      assertThat(leaders.prove(LONG).join().epochOf(0)).isEqualTo(2);
+      await()
+          .atMost(LONG)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  leaders.ends(List.of(0), IsolationLevel.READ_COMMITTED).get(0).join().offset()
+                      == 12);
+    }
+  }
+
+  @Test
+  void aCutterThatReachesOnlyTheLeaderProvesNothing() {
+    brokers.subList(1, 3).forEach(broker -> broker.beforeDescribing = testEnded::join);
+    try (var leaders = new LeaderOffsetsProbe(kafka, TOPIC)) {
+      assertThatThrownBy(() -> KafkaFutures.await(leaders.prove(Duration.ofSeconds(1))))
+          .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void anOffsetThatADeposedLeaderLacksIsNotLost() {
+    try (var client = new BrokerClient(kafka, TOPIC)) {
+      assertThat(fetch(client, 5).outcome()).isEqualTo(Outcome.OUT_OF_RANGE);
+      othersElectASuccessor();
+      brokers.get(1).fetchError = Errors.NONE;
+      assertThat(fetch(client, 12).outcome()).isEqualTo(Outcome.READ);
+    }
+  }
+
+  @Test
+  void aBatchThatEveryBrokerCallsCorruptIsDamage() {
+    brokers.forEach(broker -> broker.fetchError = Errors.CORRUPT_MESSAGE);
+    List<Long> damaged = new ArrayList<>();
+    var sink =
+        RecordSink.of(record -> {})
+            .whenPassedOver((partition, offset) -> damaged.add(offset))
+            .onDamage(RecordSink.Damage.MEND_OR_PASS_OVER);
+    try (var reader = new TopicReader(kafka)) {
+      reader.readRange(new TopicPartition(TOPIC, 0), 0, 1, sink);
+    }
+    assertThat(damaged).containsExactly(0L);
+  }
+
+  /** The first answer that is not one to try again. */
+  private static Fetched<?> fetch(BrokerClient client, long offset) {
+    var fetcher = new Fetcher(client);
+    while (true) {
+      client.poll(10);
+      var leader = client.leaderOf(0);
+      if (leader.isPresent()) {
+        List<Fetched<?>> answers = new ArrayList<>();
+        var want = new Want(0, leader.get().epoch(), offset, Optional.empty());
+        fetcher.probe(
+            leader.get().node(),
+            List.of(want),
+            found -> answers.add(found.getOrDefault(0, Fetched.failed(Outcome.RETRY))));
+        while (answers.isEmpty()) {
+          client.poll(10);
+        }
+        if (answers.get(0).outcome() != Outcome.RETRY) {
+          return answers.get(0);
+        }
+      }
+    }
+  }
+
   private TopicEnds ends() {
     return KafkaFutures.await(probe.ask(LONG));
   }
@@ -212,6 +319,7 @@ class TopicEndsProbeTest {
     final Node node;
     final AtomicInteger descriptions = new AtomicInteger();
     volatile Belief belief = FIRST;
+    volatile Errors fetchError = Errors.OFFSET_OUT_OF_RANGE;
     volatile long logEnd = 10;
     volatile long watermark = 10;
     volatile Runnable beforeDescribing = () -> {};
@@ -222,6 +330,14 @@ class TopicEndsProbeTest {
     }
 
     ApiMessage answer(ApiMessage request) {
+      if (request instanceof FetchRequestData) {
+        var refusal =
+            new FetchResponseData.PartitionData()
+                .setErrorCode(fetchError.code())
+                .setRecords(MemoryRecords.EMPTY);
+        var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(new Uuid(1, 2));
+        return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(refusal))));
+      }
       if (request instanceof ListOffsetsRequestData asked) {
         return watermarks(asked);
       }
