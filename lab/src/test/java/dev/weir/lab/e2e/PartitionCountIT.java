@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.FreePorts;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.probe.PartitionCountProbe;
+import dev.weir.kafka.probe.TopicLeadersProbe;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
@@ -22,26 +23,28 @@ class PartitionCountIT {
   private final KafkaSettings kafka = SharedKafka.get().settings();
 
   @Test
-  void aGivenBrokerIsAskedAfreshAboutTheTopicWithAGivenId() throws Exception {
+  void brokersAreAskedAfreshAboutTheTopicWithAGivenId() throws Exception {
     try (Admin admin = kafka.admin();
-        var probe = new PartitionCountProbe(kafka, TOPIC)) {
+        var probe = new TopicLeadersProbe(kafka);
+        var ofNobody =
+            new TopicLeadersProbe(new KafkaSettings("127.0.0.1:" + FreePorts.free(), Map.of()))) {
       var created = admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1)));
       String id = created.topicId(TOPIC).get().toString();
-      Node broker = admin.describeCluster().nodes().get().iterator().next();
-      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, broker, id) == 1);
+
+      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, id) == 1);
 
       admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(3))).all().get();
 
-      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, broker, id) == 3);
-      assertThat(count(probe, broker, "another")).isZero();
+      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, id) == 3);
+      assertThat(count(probe, "another")).isZero();
 
-      probe.ask(new Node(broker.id() + 1, broker.host(), FreePorts.free()), id);
-      assertThatThrownBy(() -> probe.count(100)).isInstanceOf(TimeoutException.class);
+      assertThatThrownBy(() -> KafkaFutures.await(ofNobody.ask(TOPIC, Duration.ofMillis(100))))
+          .isInstanceOf(TimeoutException.class);
     }
   }
 
-  private static int count(PartitionCountProbe probe, Node broker, String id) {
-    probe.ask(broker, id);
-    return probe.count(Site.PATIENCE.toMillis());
+  private static int count(TopicLeadersProbe probe, String id) {
+    var proven = KafkaFutures.await(probe.ask(TOPIC, Site.PATIENCE));
+    return proven.topicId().equals(id) ? proven.partitions() : 0;
   }
 }
