@@ -8,4 +8,4 @@ An independent trial of the operator's tools found it. With a batch header zeroe
 
 **Cost.** In the input such offsets now count as lost, as those with a wrong checksum do.
 
-**Test.** `TopicEndsProbeTest.aBatchThatEveryBrokerCallsCorruptIsDamage`.
+**Test.** `SplitBrokerTest.aBatchThatEveryBrokerCallsCorruptIsDamage`.

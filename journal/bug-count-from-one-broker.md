@@ -8,4 +8,4 @@ Independent trials of failover and of records under faults found it. A partition
 
 **Cost.** Each result asks up to five brokers in place of one, and waits for a majority.
 
-**Test.** `TopicEndsProbeTest.aReaderCountsAPartition…`, which tests the proof and not the merger.
+**Test.** `SplitBrokerTest.aReaderCountsAPartition…`, which tests the proof and not the merger.

@@ -8,4 +8,4 @@ Independent trials of failover and of records under faults found it. While a bro
 
 **Cost.** A node that reaches no majority cuts nothing. A stale majority of the brokers that are asked is still believed.
 
-**Test.** `TopicEndsProbeTest.aCutter…` and `TruncationCheckTest.anEndFromAnEarlierEpoch…`.
+**Test.** `SplitBrokerTest.aCutter…` and `TruncationCheckTest.anEndFromAnEarlierEpoch…`.

@@ -8,4 +8,4 @@ Independent trials of failover and of records under faults found it. During a sp
 
 **Cost.** One more round trip for each lookup, on clusters of several brokers.
 
-**Test.** `TopicEndsProbeTest.aReaderTakesNoEndFromADeposedLeader`.
+**Test.** `SplitBrokerTest.aReaderTakesNoEndFromADeposedLeader`.

@@ -8,4 +8,4 @@ Independent trials of failover and of records under faults found it. A reader re
 
 **Cost.** A real loss is reported two round trips later.
 
-**Test.** `TopicEndsProbeTest.anOffsetThatADeposedLeaderLacksIsNotLost`.
+**Test.** `SplitBrokerTest.anOffsetThatADeposedLeaderLacksIsNotLost`.

@@ -1,0 +1,166 @@
+package dev.weir.kafka.probe;
+
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.KafkaInternalRules;
+import dev.weir.kafka.log.StubBroker;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** Three brokers, each with its own belief. Clients start from the first leader. */
+@Timeout(120)
+abstract class ThreeStubBrokers {
+  static final String TOPIC = "owners";
+  static final Duration LONG = Duration.ofMinutes(1);
+
+  record Belief(Errors error, int partitions, int leader, int epoch, List<Integer> inSync) {
+    static Belief ledBy(int leader, int epoch, Integer... inSync) {
+      return new Belief(Errors.NONE, 1, leader, epoch, List.of(inSync));
+    }
+
+    static Belief refusing(Errors error) {
+      return new Belief(error, 0, -1, -1, List.of());
+    }
+  }
+
+  static final Belief FIRST = Belief.ledBy(0, 1, 0, 1, 2);
+  static final Belief SECOND = Belief.ledBy(1, 2, 1, 2);
+  static final Belief ABSENT = Belief.refusing(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+  final List<Broker> brokers = new ArrayList<>();
+  final CompletableFuture<Void> testEnded = new CompletableFuture<>();
+  KafkaSettings kafka;
+
+  @BeforeEach
+  void start() throws IOException {
+    for (int id = 0; id < 3; id++) {
+      brokers.add(new Broker(id));
+    }
+    brokers.forEach(broker -> StubBroker.accept(broker.server, 0, broker::answer));
+    kafka = new KafkaSettings(KafkaInternalRules.address(brokers.get(0).node), Map.of());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    testEnded.complete(null);
+    for (Broker broker : brokers) {
+      broker.server.close();
+    }
+  }
+
+  void othersElectASuccessor() {
+    for (Broker other : brokers.subList(1, 3)) {
+      other.logEnd = 12;
+      other.watermark = 12;
+      other.belief = SECOND;
+    }
+  }
+
+  final class Broker {
+    final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+    final Node node;
+    final AtomicInteger descriptions = new AtomicInteger();
+    volatile Belief belief = FIRST;
+    volatile Errors fetchError = Errors.OFFSET_OUT_OF_RANGE;
+    volatile Uuid topicId = new Uuid(1, 2);
+    volatile long logEnd = 10;
+    volatile long watermark = 10;
+    volatile Runnable beforeDescribing = () -> {};
+    volatile Runnable beforeListing = () -> {};
+
+    Broker(int id) throws IOException {
+      node = new Node(id, server.getInetAddress().getHostAddress(), server.getLocalPort());
+    }
+
+    ApiMessage answer(ApiMessage request) {
+      if (request instanceof FetchRequestData) {
+        var refusal =
+            new FetchResponseData.PartitionData()
+                .setErrorCode(fetchError.code())
+                .setRecords(MemoryRecords.EMPTY);
+        var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(topicId);
+        return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(refusal))));
+      }
+      if (request instanceof ListOffsetsRequestData asked) {
+        return watermarks(asked);
+      }
+      return request instanceof OffsetForLeaderEpochRequestData asked ? logEnds(asked) : describe();
+    }
+
+    private short errorIn(int epoch) {
+      if (epoch != belief.epoch()) {
+        return Errors.FENCED_LEADER_EPOCH.code();
+      }
+      return (belief.leader() == node.id() ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER).code();
+    }
+
+    private ApiMessage watermarks(ListOffsetsRequestData request) {
+      beforeListing.run();
+      var topic = new ListOffsetsTopicResponse().setName(TOPIC);
+      for (var asked : request.topics().get(0).partitions()) {
+        var end = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
+        end.setOffset(watermark).setErrorCode(errorIn(asked.currentLeaderEpoch()));
+        topic.partitions().add(end.setLeaderEpoch(asked.timestamp() < 0 ? belief.epoch() : 0));
+      }
+      return new ListOffsetsResponseData().setTopics(List.of(topic));
+    }
+
+    private ApiMessage logEnds(OffsetForLeaderEpochRequestData request) {
+      var topic = new OffsetForLeaderTopicResult().setTopic(TOPIC);
+      for (var asked : request.topics().find(TOPIC).partitions()) {
+        var end = new EpochEndOffset().setPartition(asked.partition()).setEndOffset(logEnd);
+        topic.partitions().add(end.setErrorCode(errorIn(asked.currentLeaderEpoch())));
+      }
+      var data = new OffsetForLeaderEpochResponseData();
+      data.topics().add(topic);
+      return data;
+    }
+
+    private ApiMessage describe() {
+      beforeDescribing.run();
+      descriptions.incrementAndGet();
+      Belief now = belief;
+      var data = new MetadataResponseData().setClusterId("c");
+      for (Broker each : brokers) {
+        var told = new MetadataResponseBroker().setNodeId(each.node.id());
+        data.brokers().add(told.setHost(each.node.host()).setPort(each.node.port()));
+      }
+      var topic = new MetadataResponseTopic().setName(TOPIC).setErrorCode(now.error().code());
+      for (int p = 0; p < now.partitions(); p++) {
+        var partition = new MetadataResponsePartition().setPartitionIndex(p);
+        partition.setLeaderId(now.leader()).setLeaderEpoch(now.epoch()).setIsrNodes(now.inSync());
+        topic.setTopicId(topicId).partitions().add(partition);
+      }
+      data.topics().add(topic);
+      return data;
+    }
+  }
+}
