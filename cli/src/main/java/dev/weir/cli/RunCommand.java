@@ -140,6 +140,7 @@ final class RunCommand implements Callable<Integer> {
             node.history(),
             node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
+        saveRollupsAtStop(gateway, node);
       } else {
         gateway.markWaiting("This node is warming up.");
         var unused = node.available().thenRun(gateway::markReady);
@@ -166,6 +167,13 @@ final class RunCommand implements Callable<Integer> {
         new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, isKafkaSound, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());
     return gateway;
+  }
+
+  private static void saveRollupsAtStop(Gateway gateway, Node node) {
+    Thread hook = new Thread(gateway::saveLastRollups, "weir-last-rollups");
+    Runtime.getRuntime().addShutdownHook(hook);
+    var unused =
+        node.failure().whenComplete((none, cause) -> Runtime.getRuntime().removeShutdownHook(hook));
   }
 
   private String jobText() {

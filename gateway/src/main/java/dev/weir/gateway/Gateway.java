@@ -152,8 +152,12 @@ public final class Gateway implements AutoCloseable {
     ResultStore store = ResultStore.of(known, StoreRoom.inLargerOf(options.historyBytes(), disk));
     store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
-    DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
-    follower = new StoreRebuildSupervisor(kafka, store, history, cpus, this::wake);
+    DoubleSupplier cpus =
+        () ->
+            alone && (!store.summed() || store.archive().awaitsSearch())
+                ? 1
+                : options.rebuildCpus();
+    follower = new StoreRebuildSupervisor(kafka, store, history, clock, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
     Supplier<InputProbeConfig> inputs =
@@ -215,6 +219,21 @@ public final class Gateway implements AutoCloseable {
   /** The dashboard's address, without a trailing slash. */
   public String url() {
     return (options.tls().isPresent() ? "https://" : "http://") + urlHost + ":" + port();
+  }
+
+  /**
+   * Saves the quarter of an hour and the day in progress, since their results may expire before a
+   * gateway next runs. Call it only for a stop on request: after a failure, the log may no longer
+   * be the one that was read.
+   */
+  public void saveLastRollups() {
+    try {
+      if (follower != null) {
+        follower.saveLastRollups();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

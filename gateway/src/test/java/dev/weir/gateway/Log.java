@@ -35,10 +35,11 @@ public final class Log {
 
   public static final long WINDOW = JOB.windowLengthMs();
 
-  private Job job = JOB;
+  private Job job;
   private int jobVersion = 1;
   private DiskCache disk = DiskCache.NONE;
   private final long firstMs;
+  private final long windowMs;
   private final long[] nextOffsets;
 
   public Log(int shards) {
@@ -46,8 +47,20 @@ public final class Log {
   }
 
   public Log(int shards, long firstMs) {
+    this(shards, firstMs, JOB);
+  }
+
+  public Log(int shards, long firstMs, Job job) {
+    this.job = job;
+    this.windowMs = job.windowLengthMs();
     this.firstMs = firstMs;
     this.nextOffsets = new long[shards];
+  }
+
+  /** The usual job with windows of some minutes. */
+  public static Job jobOfMinutes(int minutes) {
+    return JobFile.parse(
+        text("pacing-breakdown.yaml").replace("'10' SECOND", "'%d' MINUTE".formatted(minutes)));
   }
 
   private static String text(String name) {
@@ -77,7 +90,7 @@ public final class Log {
 
   public void change(ResultStore store, int nth, UnaryOperator<String> edit, JobFileRules rules) {
     job = JobFile.parse(edit.apply(text("pacing-breakdown.yaml")), rules);
-    store.addJobVersion(++jobVersion, job, firstMs + nth * WINDOW);
+    store.addJobVersion(++jobVersion, job, firstMs + nth * windowMs);
   }
 
   /** A job file in which the query by device is no longer a breakdown. */
@@ -94,7 +107,7 @@ public final class Log {
 
   /** Begins a result for the job's nth window. */
   public Draft window(int nth, int shard) {
-    return new Draft(firstMs + nth * WINDOW, shard);
+    return new Draft(firstMs + nth * windowMs, shard);
   }
 
   public static Map<String, Object> bound(Number estimate, Number low, Number high) {
@@ -124,7 +137,9 @@ public final class Log {
       this.startMs = startMs;
       this.shard = shard;
       with("kind", "window").with("query", "pacing").with("shard", shard).with("late", false);
-      with("window_start", startMs).with("window_end", startMs + WINDOW).with("events_missing", 0);
+      with("window_start", startMs)
+          .with("window_end", startMs + windowMs)
+          .with("events_missing", 0);
       with("events", shard == 0 ? 5000 : 0).with("reasons", List.of()).unlisted(0);
     }
 
@@ -228,7 +243,7 @@ public final class Log {
       return commit(ResultTopic.CORRECTIONS, 700_000);
     }
 
-    private ShardResult commit(ResultTopic topic, long delayMs) {
+    public ShardResult commit(ResultTopic topic, long delayMs) {
       ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, topic, shard, disk);
       try {
         for (byte[] json : records()) {
@@ -238,7 +253,7 @@ public final class Log {
         throw new UncheckedIOException(e);
       }
       nextOffsets[shard]++;
-      return parser.commit(startMs + WINDOW + delayMs).get(0);
+      return parser.commit(startMs + windowMs + delayMs).get(0);
     }
 
     public List<byte[]> records() {

@@ -67,6 +67,14 @@ public final class MemoryRollupLog implements RollupLog {
     return store;
   }
 
+  /** Tells a store of the entries of the index from the nth on, and says how many there are. */
+  public synchronized int tell(ResultStore store, int nth) {
+    index
+        .subList(nth, index.size())
+        .forEach(bytes -> store.archive().note(SavedPeriod.parse(bytes, "job").orElseThrow()));
+    return index.size();
+  }
+
   /** Saves all that is due. */
   public void save(ResultStore store) {
     RollupWriter writer = new RollupWriter(store, this);

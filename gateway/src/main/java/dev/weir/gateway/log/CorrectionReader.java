@@ -59,6 +59,7 @@ final class CorrectionReader implements AutoCloseable {
       throw stopping;
     } catch (KafkaException e) {
       failures.failed(e);
+      store.archive().noteLoss();
       close();
     }
   }

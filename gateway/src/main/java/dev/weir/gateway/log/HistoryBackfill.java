@@ -1,15 +1,13 @@
 package dev.weir.gateway.log;
 
 import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.store.OldData;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.follow.BatchFollower;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -24,26 +22,18 @@ final class HistoryBackfill implements RetryingThread.Work {
 
   private static final long STEP_MS = 5 * 60_000;
 
-  /**
-   * It uses this much CPU before it starts to throttle itself, which is enough for a small job's
-   * whole day.
-   */
-  private static final long FREE_CPU_NS = 200_000_000;
-
   private final KafkaSettings kafka;
   private final ResultStore store;
   private final ResultReaderFactory readers;
-  private final DoubleSupplier cpus;
+  private final CpuShare cpu;
   private final String topic;
   private final long startMs;
   private final long resumeMs;
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long[] positions;
 
   private CommittedResultReader resultReader;
   private long[] loadedFrom;
   private long loadedFromMs;
-  private long paidCpuNs = FREE_CPU_NS;
 
   /** Reads backward from offsets, which were found for a time. */
   HistoryBackfill(
@@ -56,7 +46,7 @@ final class HistoryBackfill implements RetryingThread.Work {
     this.kafka = kafka;
     this.store = store;
     this.readers = readers;
-    this.cpus = cpus;
+    this.cpu = new CpuShare(cpus);
     this.topic = new TopicNames(store.job().namespace()).results();
     this.startMs = fromMs;
     this.resumeMs = Math.min(fromMs, store.archive().resumeMs());
@@ -105,15 +95,7 @@ final class HistoryBackfill implements RetryingThread.Work {
   private void take(FetchedBatch batch, int shard) {
     if (unfinished(shard)) {
       resultReader.take(batch, shard);
-      rest();
-    }
-  }
-
-  private void rest() {
-    long owedNs = threads.getCurrentThreadCpuTime() - paidCpuNs;
-    if (owedNs > 0) {
-      paidCpuNs += owedNs;
-      LockSupport.parkNanos((long) (owedNs * (1 / cpus.getAsDouble() - 1)));
+      cpu.rest();
     }
   }
 }

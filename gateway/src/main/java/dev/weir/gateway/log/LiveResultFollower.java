@@ -4,6 +4,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.DaySumsSnapshot;
+import dev.weir.gateway.store.OldData;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Follows the results topic into a store, on one thread that sleeps in the broker's long poll. It
  * begins near the end, so that a gateway is soon ready. It takes the past from a snapshot if there
  * is one, and leaves the rest to a {@link HistoryBackfill}. Once it has caught up it starts the
- * backfill, the {@link RecountFollower} and the {@link SnapshotSaver}.
+ * backfill, the {@link RecountFollower}, the {@link GapSearches} and the {@link SnapshotSaver}.
  */
 final class LiveResultFollower implements AutoCloseable {
 
@@ -45,6 +47,7 @@ final class LiveResultFollower implements AutoCloseable {
   private final TopicNames topics;
   private final ResultStore store;
 
+  private final LongSupplier clock;
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
   private final ResultReaderFactory readers;
@@ -57,6 +60,7 @@ final class LiveResultFollower implements AutoCloseable {
   private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
 
   private volatile RetryingThread recounts;
+  private volatile SnapshotSaver saver;
 
   // The last times at which the store had every committed result, and at which the gateway had
   // read to the end of a log whose leaders still led.
@@ -99,6 +103,7 @@ final class LiveResultFollower implements AutoCloseable {
       ResultTopicIds origin,
       ResultStore store,
       JobHistoryFollower history,
+      LongSupplier clock,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
@@ -109,6 +114,7 @@ final class LiveResultFollower implements AutoCloseable {
 
     rollups = new RollupTopics(kafka, topics, history.get().first().id());
     firstShards = history.get().first().shards();
+    this.clock = clock;
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;
   }
@@ -116,6 +122,7 @@ final class LiveResultFollower implements AutoCloseable {
   void start() {
     store.follow(origin.resultsId());
     store.expectRecounts(true);
+    store.archive().expectSearch(true);
     store.readOldRowsFrom(new KafkaEvictedRowReader(kafka, store.shards(), readers));
     store.archive().readFrom(rollups);
     following.start();
@@ -223,8 +230,14 @@ final class LiveResultFollower implements AutoCloseable {
           "weir-rebuild",
           new HistoryBackfill(kafka, store, readers, rebuildCpus, start.offsets, start.timeMs));
     }
-    recounts = run("weir-recounts", new RecountFollower(kafka, store, readers, () -> addedAsOfMs));
-    run("weir-saver", new SnapshotSaver(store, sums, rollups));
+    var recounted = new RecountFollower(kafka, store, readers, () -> addedAsOfMs);
+    recounts = run("weir-recounts", recounted);
+    saver =
+        new SnapshotSaver(
+            store, sums, rollups, clock, () -> Math.min(addedAsOfMs, recounted.addedAsOfMs()));
+    run("weir-saver", saver);
+    var past = new KafkaPastResults(kafka, store.shards(), readers, new CpuShare(rebuildCpus));
+    run("weir-gaps", new GapSearches(store, past));
     run("weir-runs", this::mergeRuns);
   }
 
@@ -239,6 +252,13 @@ final class LiveResultFollower implements AutoCloseable {
     others.add(thread);
     thread.start();
     return thread;
+  }
+
+  /** See {@link SnapshotSaver#finish}. It does not wait for a Kafka that is out of reach. */
+  void saveLastRollups() throws InterruptedException {
+    if (saver != null && store.ready() && current()) {
+      saver.finish();
+    }
   }
 
   /** Returns once nothing will touch the store again. */

@@ -8,6 +8,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ExactSums;
+import dev.weir.gateway.store.OldData;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.totals.WindowCountsByCertainty;
 import dev.weir.kafka.KafkaSettings;

@@ -3,6 +3,7 @@ package dev.weir.gateway.log;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.store.OldData;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.BatchFollower;
@@ -47,6 +48,8 @@ final class RecountFollower implements RetryingThread.Work {
 
   /** For each shard, the recounts that have been read and not yet added. */
   private final List<Queue<Seen>> waiting = new ArrayList<>();
+
+  private volatile long addedAsOfMs;
 
   // Kept from one attempt to the next.
   private long[] positions;
@@ -106,11 +109,19 @@ final class RecountFollower implements RetryingThread.Work {
         if (hasAddedThePast()) {
           // Shards may be corrected one at a time, since a window is open until all are.
           corrections.takeNews(each -> add(new ShardResult[] {each}, BatchFollower.nowMs()));
+          if (waiting.stream().allMatch(Queue::isEmpty)) {
+            addedAsOfMs = tail.completeAsOfMs();
+          }
           store.expectRecounts(false);
           Thread.sleep(Arrays.equals(before, positions) ? IDLE_MS : 0);
         }
       }
     }
+  }
+
+  /** By {@link BatchFollower#nowMs}, when the store had last been given every recount. */
+  long addedAsOfMs() {
+    return addedAsOfMs;
   }
 
   /** Whether the store has every recount that the topic had when it was first read to its end. */

@@ -6,6 +6,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.RollupGaps;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.batch.FetchedBatch;
@@ -23,16 +24,17 @@ final class ResultReaderFactory {
 
   private final ResultStore store;
   private final JobHistoryFollower history;
-  private final long unwantedToMs;
+  private final ShardResultParser.Wanted wanted;
 
   ResultReaderFactory(ResultStore store, JobHistoryFollower history) {
-    this(store, history, Long.MIN_VALUE);
+    this(store, history, (query, positionMs, endMs) -> true);
   }
 
-  private ResultReaderFactory(ResultStore store, JobHistoryFollower history, long unwantedToMs) {
+  private ResultReaderFactory(
+      ResultStore store, JobHistoryFollower history, ShardResultParser.Wanted wanted) {
     this.store = store;
     this.history = history;
-    this.unwantedToMs = unwantedToMs;
+    this.wanted = wanted;
   }
 
   /**
@@ -40,7 +42,13 @@ final class ResultReaderFactory {
    * those that are wanted, if the job began in the past.
    */
   ResultReaderFactory wantingWindowsAfter(long timeMs) {
-    return new ResultReaderFactory(store, history, timeMs);
+    return new ResultReaderFactory(store, history, (query, positionMs, endMs) -> endMs > timeMs);
+  }
+
+  /** Its readers may leave out the windows that are in no gap. */
+  ResultReaderFactory wanting(RollupGaps gaps) {
+    return new ResultReaderFactory(
+        store, history, (query, positionMs, endMs) -> gaps.has(query, positionMs));
   }
 
   CommittedResultReader open(
@@ -67,7 +75,8 @@ final class ResultReaderFactory {
             job ->
                 new ShardResultParser(job, version, topic, shard, store.room().disk())
                     .limitedTo(mostBytes)
-                    .passingOverBlocksTo(unwantedToMs));
+                    .onTooLarge(store.archive()::noteLoss)
+                    .wanting(wanted));
   }
 
   StragglerNoticeReader openNotices(KafkaSettings kafka) {

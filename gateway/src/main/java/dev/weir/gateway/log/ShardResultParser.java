@@ -17,6 +17,7 @@ import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.ShardRows;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.SortableName;
+import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.kafka.BlockHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -61,6 +62,11 @@ public final class ShardResultParser {
     }
   }
 
+  /** Chooses windows, by the key of their query's version. */
+  interface Wanted {
+    boolean test(String query, long positionMs, long endMs);
+  }
+
   private record Uncommitted(
       ShardWindowRecord summary,
       ShardRows rows,
@@ -80,7 +86,8 @@ public final class ShardResultParser {
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private long lastTornOffset = -1;
   private long mostBytes = Long.MAX_VALUE;
-  private long unwantedToMs = Long.MIN_VALUE;
+  private Runnable onTooLarge = () -> {};
+  private Wanted wanted = (query, positionMs, endMs) -> true;
 
   private final ResultRecordReader reader;
   private final Records records = new Records();
@@ -129,9 +136,15 @@ public final class ShardResultParser {
     return this;
   }
 
-  /** Saves sorting the rows of the blocks that end by a time, and so leaves their results out. */
-  ShardResultParser passingOverBlocksTo(long timeMs) {
-    unwantedToMs = timeMs;
+  /** Sets what to do whenever it passes over a result for its size. */
+  ShardResultParser onTooLarge(Runnable action) {
+    onTooLarge = action;
+    return this;
+  }
+
+  /** Saves sorting the rows of other windows' blocks, and so leaves their results out. */
+  ShardResultParser wanting(Wanted windows) {
+    wanted = windows;
     return this;
   }
 
@@ -160,7 +173,7 @@ public final class ShardResultParser {
 
   private void addBlock(ResultBlock block, long offset) throws IOException {
     String query = block.heading().query();
-    if (!queries.containsKey(query) || block.heading().endMs() <= unwantedToMs) {
+    if (!queries.containsKey(query) || !wants(query, block.heading().endMs())) {
       return;
     }
     if (!block.fits(job, job.query(query))) {
@@ -171,6 +184,11 @@ public final class ShardResultParser {
     if (block.asCut().isPresent()) {
       addRows(queries.get(query), block.published(), begun.widened);
     }
+  }
+
+  private boolean wants(String query, long endMs) {
+    return wanted.test(
+        TotalsRules.key(query, jobVersion), endMs - queries.get(query).slideMs, endMs);
   }
 
   private void addRows(Shape shape, ResultBlock.Rows from, ShardRows.Builder to) {
@@ -309,7 +327,8 @@ public final class ShardResultParser {
               new ResultLocation(topic, shard, positionMs, begun.firstOffset, offset),
               Optional.ofNullable(published.asCut())
                   .map(any -> new ShardResult.Widened(published, begun.widened.build()))));
-    } else if (begun.rows.bytes() > mostBytes) {
+    } else if (begun.rows.bytes() > mostBytes && wants(summary.query(), summary.endMs())) {
+      onTooLarge.run();
       LOG.warn(
           "Totals cannot use the {} rows of {} at {}. Raise --disk-mb.",
           summary.rows(),

@@ -7,6 +7,7 @@ import dev.weir.kafka.TopicNames;
 import java.util.Collections;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,11 +37,13 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
       KafkaSettings kafka,
       ResultStore store,
       JobHistoryFollower history,
+      LongSupplier clock,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
     this.store = store;
-    starting = found -> new LiveResultFollower(kafka, found, store, history, rebuildCpus, onWindow);
+    starting =
+        found -> new LiveResultFollower(kafka, found, store, history, clock, rebuildCpus, onWindow);
   }
 
   public void start() {
@@ -51,6 +54,14 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
   public boolean current() {
     LiveResultFollower now = results;
     return now != null && now.current();
+  }
+
+  /** Saves the periods in progress, and nothing after that. */
+  public void saveLastRollups() throws InterruptedException {
+    LiveResultFollower now = results;
+    if (now != null) {
+      now.saveLastRollups();
+    }
   }
 
   private void watch() throws InterruptedException {

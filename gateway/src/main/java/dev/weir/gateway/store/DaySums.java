@@ -25,8 +25,8 @@ final class DaySums {
   /** How long an older period stays after it was last needed. */
   private static final long REVIVED_FOR_MS = 120_000;
 
-  /** If rollups cannot be written for longer than results are kept, the oldest are given up. */
-  private static final int MOST_PERIODS = 9 * 96;
+  /** Beyond this the oldest are let go even if unsaved, and left to the {@link GapFiller}. */
+  private static final int MOST_OLD_PERIODS = 8 * 96;
 
   private final TotalsRules rules;
   private final int shards;
@@ -39,6 +39,9 @@ final class DaySums {
 
   /** The starts of the periods that have terms to merge. */
   private final Set<Long> grown = new HashSet<>();
+
+  /** The starts of the periods whose rows have other offsets than their saved rollups say. */
+  private final Set<Long> moved = new HashSet<>();
 
   /** Null unless the newest period's shards end at different windows. Then it is as before that. */
   private QuarterHourSums lastEven;
@@ -104,6 +107,24 @@ final class DaySums {
     newestMs = Math.max(newestMs, startMs);
   }
 
+  /** Puts sums that differ from those before only in where their rows are. */
+  void putMoved(ShardQuarterHourSums sums) {
+    put(sums);
+    moved.add(sums.key().periodMs());
+  }
+
+  boolean isMoved(long startMs) {
+    return moved.contains(startMs);
+  }
+
+  /** Notes that this gateway has saved a period as it was then. */
+  void wasSaved(QuarterHourSums period) {
+    long startMs = period.summary().startMs();
+    if (period.isPartOf(period(startMs), Long.MAX_VALUE)) {
+      moved.remove(startMs);
+    }
+  }
+
   /** Puts merged sums in the place of those that they were made from, if those are still there. */
   void swap(ShardQuarterHourSums before, ShardQuarterHourSums merged) {
     if (period(before.key().periodMs()).shards().contains(before)) {
@@ -135,10 +156,7 @@ final class DaySums {
   Optional<SavedPeriod> toRevive(long startMs) {
     revivedAtMs.replace(startMs, nowMs);
     QuarterHourSums own = byStart.get(startMs);
-    return saved
-        .quarter(startMs)
-        .filter(
-            its -> own == null || (!own.hasSums() && own.summary().progress() <= its.progress()));
+    return saved.quarter(startMs).filter(its -> own == null || (!own.hasSums() && !isUnsaved(own)));
   }
 
   void revive(SavedPeriod period, List<ShardQuarterHourSums> sums) {
@@ -169,6 +187,23 @@ final class DaySums {
     }
   }
 
+  /** Forgets a period, and says whether it had anything unsaved. */
+  boolean letGo(long startMs) {
+    boolean isLoss = held(startMs).filter(this::isUnsaved).isPresent();
+    forget(startMs);
+    moved.remove(startMs);
+    return isLoss;
+  }
+
+  long nowMs() {
+    return nowMs;
+  }
+
+  /** The start of the first period that lies wholly in the last day, by the clock. */
+  long dayAgoMs() {
+    return QuarterHourSums.startOf(nowMs - horizonMs) + QuarterHourSums.LENGTH_MS;
+  }
+
   /** Whether a period is before the last day. */
   boolean isOld(long startMs) {
     return startMs < oldestRecentMs();
@@ -184,45 +219,57 @@ final class DaySums {
     return schedule.dueMs(schedule.roundUp(timeMs)) + rules.job().windowLengthMs() < nowMs;
   }
 
-  /** Whether it has sums that no durable rollup has. */
+  /** Whether it knows of anything that no durable rollup has, even if it had no room for sums. */
   boolean isUnsaved(QuarterHourSums period) {
     QuarterSummary own = period.summary();
-    return period.hasSums()
-        && saved.quarter(own.startMs()).filter(its -> its.progress() >= own.progress()).isEmpty();
+    return isMoved(own.startMs())
+        || saved.quarter(own.startMs()).filter(its -> its.progress() >= own.progress()).isEmpty();
+  }
+
+  /** The oldest first. */
+  Stream<QuarterHourSums> unsaved() {
+    return byStart.values().stream().filter(this::isUnsaved);
   }
 
   /**
-   * Lets go of the periods that have grown old.
+   * Lets go of the periods that have grown old, and says whether any of them was unsaved.
    *
    * @param willBeSaved whether those that are not saved yet should wait for that
    */
-  void advanceTo(long timeMs, boolean hasEnded, boolean willBeSaved) {
+  boolean advanceTo(long timeMs, boolean hasEnded, boolean willBeSaved) {
     nowMs = Math.max(nowMs, timeMs);
     newestMs = hasEnded ? Math.max(newestMs, nowMs) : newestMs;
     revivedAtMs.values().removeIf(atMs -> atMs < nowMs - REVIVED_FOR_MS);
+    boolean isLoss = false;
     for (long startMs : List.copyOf(byStart.headMap(oldestRecentMs()).keySet())) {
       boolean isNeeded =
           revivedAtMs.containsKey(startMs) || (willBeSaved && isUnsaved(period(startMs)));
-      if (!isNeeded || byStart.size() > MOST_PERIODS) {
-        forget(startMs);
+      if (!isNeeded) {
+        isLoss |= letGo(startMs);
       }
     }
+    while (byStart.size() > MOST_OLD_PERIODS + horizonMs / QuarterHourSums.LENGTH_MS
+        && isOld(byStart.firstKey())) {
+      isLoss |= letGo(byStart.firstKey());
+    }
+    return isLoss;
   }
 
   /**
-   * Frees room by dropping the oldest period's rollups, but not its index entries. Returns false if
-   * no rollups are left.
+   * Frees room by dropping one period's rollups, but not its index entries. That is the oldest that
+   * is saved, or else the oldest, which must then be added up again from its results. Returns false
+   * if no rollups are left.
    */
   boolean shrink() {
-    Optional<Long> oldestMs =
+    Optional<Long> chosenMs =
         byStart.keySet().stream()
             .filter(startMs -> !revivedAtMs.containsKey(startMs))
             .filter(
                 startMs ->
                     period(startMs).shards().stream().anyMatch(ShardQuarterHourSums::hasSums))
-            .findFirst();
-    oldestMs.ifPresent(startMs -> replace(startMs, period(startMs).withoutSums()));
-    return oldestMs.isPresent();
+            .min(Comparator.comparing(startMs -> isUnsaved(period(startMs))));
+    chosenMs.ifPresent(startMs -> replace(startMs, period(startMs).withoutSums()));
+    return chosenMs.isPresent();
   }
 
   long bytes() {

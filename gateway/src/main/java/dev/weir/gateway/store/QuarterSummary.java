@@ -80,6 +80,11 @@ record QuarterSummary(
     return QuarterHourSums.startOf(firstMs);
   }
 
+  /** Whether every shard has published each window from its first to its last. */
+  boolean hasNoHoles(long slideMs) {
+    return counts.all() * slideMs == lastMs + slideMs - firstMs;
+  }
+
   boolean isWithin(long fromMs, long toMs) {
     return fromMs <= firstMs && lastMs < toMs;
   }

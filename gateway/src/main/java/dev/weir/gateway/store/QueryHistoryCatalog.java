@@ -202,6 +202,11 @@ final class QueryHistoryCatalog {
     return byKey.values();
   }
 
+  /** Those of which rollups are saved. */
+  List<QueryResultHistory> totalled() {
+    return all().stream().filter(history -> history.rules().hasRollups()).toList();
+  }
+
   long bytes() {
     return all().stream().mapToLong(QueryResultHistory::bytes).sum();
   }

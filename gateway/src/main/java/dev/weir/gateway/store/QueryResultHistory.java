@@ -159,8 +159,15 @@ final class QueryResultHistory {
           .forEach(this::forget);
       latest = null;
     }
-    periods.advanceTo(
-        nowMs, nowMs > endPositionMs, rules.hasRollups() && facts().archive().isWritten());
+    advanceSumsTo(nowMs);
+  }
+
+  void advanceSumsTo(long nowMs) {
+    RollupArchive archive = facts().archive();
+    if (periods.advanceTo(nowMs, nowMs > endPositionMs, rules.hasRollups() && archive.isWritten())
+        && rules.hasRollups()) {
+      archive.noteLoss();
+    }
   }
 
   /** Whether it ended, and last had a result, longer ago than rows are kept. */

@@ -60,7 +60,11 @@ record RangeFacts(
       Set<Long> own = lacking.subSet(quarter.firstMs(), quarter.lastMs() + 1);
       counts = own.isEmpty() ? counts : counts.plus(countsOf(quarter, own).toReopen());
     }
-    return counts.outOf((int) ((toMs - fromMs) / windowMs()));
+    counts = counts.outOf((int) ((toMs - fromMs) / windowMs()));
+    if (counts.missing() > 0 && periods.isOld(fromMs) && archive.awaitsSearch()) {
+      throw StoreLoadProgress.stillRebuilding();
+    }
+    return counts;
   }
 
   /** Of some of a quarter's windows or, where those can no longer be told apart, of all. */

@@ -276,6 +276,9 @@ public final class RangeTotals {
     QueryAcrossVersions lineage = catalog.lineage(query);
     long oldestMs =
         Math.min(store.horizonStartMs(query), lineage.savedFromMs().orElse(Long.MAX_VALUE));
+    if (fromMs < oldestMs && store.archive().awaitsSearch()) {
+      throw StoreLoadProgress.stillRebuilding();
+    }
     if (fromMs < oldestMs) {
       throw new UnanswerableException(
           UnanswerableException.Why.FORGOTTEN,

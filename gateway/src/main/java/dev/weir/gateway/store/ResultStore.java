@@ -6,6 +6,7 @@ import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.row.ResultLocation;
+import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.UnanswerableException;
@@ -36,7 +37,7 @@ import java.util.stream.Stream;
 public final class ResultStore {
 
   /** Results that come faster than the store is tidied are merged once there are so many. */
-  private static final int MOST_UNMERGED_TERMS = 16;
+  static final int MOST_UNMERGED_TERMS = 16;
 
   private final long firstWindowMs;
   private final StoreRoom room;
@@ -179,6 +180,22 @@ public final class ResultStore {
     return completed;
   }
 
+  /** The same for a result that is too old for anything but totals. Says whether it was new. */
+  boolean addToSums(ShardResult result) {
+    synchronized (this) {
+      if (hasResultOf(result)) {
+        return false;
+      }
+      put(sumsOf(result).plus(result));
+      revision++;
+      recounts++;
+      changed();
+    }
+    // Its rows count against no budget until they are merged.
+    merge(sumsOf(result));
+    return true;
+  }
+
   private synchronized boolean addUnmerged(ShardResult result) {
     archive.requireQuarterOf(result);
     boolean completed = catalog.history(result).add(result);
@@ -225,6 +242,7 @@ public final class ResultStore {
    */
   public void addRecount(ShardResult... shardsOfWindow) {
     QueryResultHistory history = historyOf(shardsOfWindow[0]);
+    Stream.of(shardsOfWindow).forEach(this::followMove);
     Map<ShardResult, ShardQuarterHourSums> changes = new HashMap<>();
     do {
       changes.clear();
@@ -238,6 +256,32 @@ public final class ResultStore {
       before.forEach(
           (recount, sums) -> changes.put(recount, sums.recounted(recount, rows).merged(room)));
     } while (!finishRecount(shardsOfWindow, changes));
+  }
+
+  private synchronized void followMove(ShardResult recount) {
+    Optional<ShardQuarterHourSums> moved = heldSumsOf(recount).movedTo(recount);
+    if (moved.isPresent()) {
+      catalog.history(recount).periods().putMoved(moved.get());
+      revision++;
+      changed();
+    }
+  }
+
+  synchronized RollupGaps gapsIn(ResultTopic topic) {
+    return new RollupGaps(catalog.totalled(), topic);
+  }
+
+  /** How many quarters' sums it holds only because they are not saved yet. */
+  synchronized long oldUnsavedQuarters() {
+    return catalog.totalled().stream()
+        .map(QueryResultHistory::periods)
+        .flatMap(all -> all.unsaved().filter(each -> all.isOld(each.summary().startMs())))
+        .filter(QuarterHourSums::hasSums)
+        .count();
+  }
+
+  synchronized EvictedRowReader oldRows() {
+    return cache.source();
   }
 
   private synchronized QueryResultHistory historyOf(ShardResult result) {

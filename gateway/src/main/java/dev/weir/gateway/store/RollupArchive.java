@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -39,8 +40,14 @@ public final class RollupArchive {
       new LinkedHashMap<>(16, 0.75f, true);
   private volatile RollupLog log;
   private volatile boolean isWritten;
+  private volatile boolean expectsSearch;
   private long cachedBytes;
   private long resumeMs;
+  private volatile long savedBeforeMs;
+
+  // How often the store has let go of something unsaved, and how often before its last search.
+  private final AtomicLong losses = new AtomicLong();
+  private volatile long lossesSearched = -1;
 
   RollupArchive(ResultStore store) {
     this.store = store;
@@ -61,9 +68,45 @@ public final class RollupArchive {
     return isWritten;
   }
 
+  /** Notes that something which was read from the log is neither held nor saved. */
+  public void noteLoss() {
+    losses.incrementAndGet();
+  }
+
+  long losses() {
+    return losses.get();
+  }
+
+  /** Notes the end of a search that began after so many {@link #losses}. */
+  void searchedAfter(long count) {
+    lossesSearched = count;
+  }
+
+  /** Whether all that the log had at the last search, or has given since, is held or saved. */
+  boolean isSearched() {
+    return lossesSearched == losses.get();
+  }
+
+  /** Sets whether a first search for gaps is to come, which totals with old gaps wait for. */
+  public void expectSearch(boolean expecting) {
+    expectsSearch = expecting;
+  }
+
+  public boolean awaitsSearch() {
+    return expectsSearch && isWritten;
+  }
+
+  /** See {@link SavedPeriod#allBefore}. It is 0 if the index does not say. */
+  long savedBeforeMs() {
+    return savedBeforeMs;
+  }
+
   /** Takes an entry of the index. They may come in any order, and more than once. */
   public void note(SavedPeriod period) {
     synchronized (store) {
+      if (period.isOfNoQuery()) {
+        savedBeforeMs = period.startMs();
+      }
       QueryResultHistory history = store.catalog().history(period.query()).orElse(null);
       if (history == null || period.parts().size() != history.shards()) {
         return;
@@ -85,7 +128,9 @@ public final class RollupArchive {
   public void replaceIndex(List<SavedPeriod> periods) {
     synchronized (store) {
       store.catalog().all().forEach(history -> history.periods().saved().clear());
+      savedBeforeMs = 0;
       periods.forEach(this::note);
+      noteLoss();
       store.totals().forgetSpans();
     }
   }
@@ -118,6 +163,8 @@ public final class RollupArchive {
     leastRecentFirst.clear();
     cachedBytes = 0;
     resumeMs = 0;
+    savedBeforeMs = 0;
+    noteLoss();
   }
 
   long bytes() {

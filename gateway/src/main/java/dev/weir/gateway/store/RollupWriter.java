@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +31,27 @@ public final class RollupWriter {
   /** A day is not added up again sooner than this, since recounts come in runs. */
   private static final long DAY_PAUSE_MS = 10 * 60_000;
 
-  private record Quarter(String query, QuarterSummary summary, List<ShardQuarterHourSums> shards) {}
+  /** A quarter that could not be added up from its results is not tried again sooner than this. */
+  private static final long REBUILD_PAUSE_MS = 60 * 60_000;
+
+  /** The index is told no more often than this that all before a time is saved. */
+  private static final long MARK_EVERY_MS = 60 * 60_000;
+
+  /** A transaction's records are stamped no longer than this before it commits. */
+  private static final long LONGEST_TRANSACTION_MS = 15 * 60_000;
+
+  /** Which of the unsaved periods are due. */
+  private enum Due {
+    OLD,
+    PASSED,
+    ALL
+  }
+
+  private record Quarter(QueryResultHistory history, QuarterSummary summary, QuarterHourSums sums) {
+    ShardQuarterHourSums.Key key() {
+      return sums.shards().get(0).key();
+    }
+  }
 
   private record Day(TotalsRules rules, long startMs) {}
 
@@ -38,63 +60,152 @@ public final class RollupWriter {
   private final ResultStore store;
   private final RollupLog log;
   private final Map<Day, Attempt> attempts = new HashMap<>();
+  private final Map<ShardQuarterHourSums.Key, Long> failedAtMs = new HashMap<>();
+  private long clockMs;
+  private long markedMs;
+  private boolean isFinishing;
 
   public RollupWriter(ResultStore store, RollupLog log) {
     this.store = store;
     this.log = log;
   }
 
+  /** Tells it a time that the log's clock has reached, since periods also pass with no results. */
+  public void advanceTo(long timeMs) {
+    clockMs = timeMs;
+    synchronized (store) {
+      store.catalog().totalled().forEach(history -> history.advanceSumsTo(timeMs));
+    }
+  }
+
+  private long nowMs() {
+    return Math.max(clockMs, store.newestCommitMs());
+  }
+
+  /** Makes the quarter and the day in progress due, since no gateway may run when they end. */
+  public void finish() {
+    isFinishing = true;
+    attempts.clear();
+  }
+
   /** Whether it has sums that are too old to be held, and so cannot wait until it is ready. */
   public boolean hasOldQuarters() {
-    return !unsaved(false).isEmpty();
+    return !unsaved(Due.OLD).isEmpty();
   }
 
   public void saveQuarters() {
     boolean isReady = store.ready();
     long resumeMs = isReady ? Math.max(0, store.newestCommitMs() - store.horizonMs()) : 0;
-    List<Quarter> quarters = unsaved(isReady);
+    failedAtMs.values().removeIf(atMs -> atMs <= nowMs() - REBUILD_PAUSE_MS);
+    List<Quarter> quarters = unsaved(!isReady ? Due.OLD : isFinishing ? Due.ALL : Due.PASSED);
     for (int index = 0; index < quarters.size(); index++) {
       Quarter quarter = quarters.get(index);
-      List<SavedPart> parts =
-          quarter.shards.stream()
-              .map(sums -> log.write(SavedPart.Tier.QUARTERS, sums.edition(), sums.toBytes()))
-              .toList();
-      boolean isLast = index == quarters.size() - 1;
-      index(
-          new SavedPeriod(
-              quarter.query,
-              quarter.summary.startMs(),
-              parts,
-              Optional.of(quarter.summary),
-              isLast ? resumeMs : 0));
+      try {
+        save(quarter, index == quarters.size() - 1 ? resumeMs : 0);
+      } catch (UnanswerableException e) {
+        putOff(quarter, e);
+      }
     }
   }
 
-  private List<Quarter> unsaved(boolean withRecent) {
-    List<Quarter> found = new ArrayList<>();
+  private void save(Quarter quarter, long resumeMs) {
+    List<SavedPart> parts = new ArrayList<>();
+    for (ShardQuarterHourSums held : quarter.sums.shards()) {
+      ShardQuarterHourSums sums = held.hasSums() ? held : RebuiltSums.of(held, store);
+      parts.add(log.write(SavedPart.Tier.QUARTERS, sums.edition(), sums.toBytes()));
+    }
+    index(
+        new SavedPeriod(
+            quarter.key().query(),
+            quarter.summary.startMs(),
+            parts,
+            Optional.of(quarter.summary),
+            resumeMs));
     synchronized (store) {
-      for (QueryResultHistory history : totalled()) {
-        DaySums periods = history.periods();
-        periods
-            .held()
-            .forEach(
-                (startMs, period) -> {
-                  boolean isDue =
-                      periods.isOld(startMs)
-                          || (withRecent && periods.hasPassed(startMs + QuarterHourSums.LENGTH_MS));
-                  if (isDue && periods.isUnsaved(period)) {
-                    found.add(
-                        new Quarter(history.rules().key(), period.summary(), period.shards()));
-                  }
-                });
+      quarter.history.periods().wasSaved(quarter.sums);
+    }
+  }
+
+  /** An old quarter whose rows are not where they were is made anew from whatever Kafka has. */
+  private void putOff(Quarter quarter, UnanswerableException cause) {
+    long startMs = quarter.summary.startMs();
+    LOG.warn(
+        "The quarter of an hour from {} is not saved: {}",
+        Instant.ofEpochMilli(startMs),
+        cause.getMessage());
+    failedAtMs.put(quarter.key(), nowMs());
+    synchronized (store) {
+      DaySums periods = quarter.history.periods();
+      if (cause.why() == UnanswerableException.Why.FORGOTTEN
+          && periods.isOld(startMs)
+          && periods.letGo(startMs)) {
+        store.archive().noteLoss();
+        store.totals().forgetSpans();
       }
     }
-    found.sort(Comparator.comparingLong(quarter -> quarter.summary.firstMs()));
+  }
+
+  /** Those that must be added up again come last, since that is slow. */
+  private List<Quarter> unsaved(Due due) {
+    List<Quarter> found = new ArrayList<>();
+    synchronized (store) {
+      for (QueryResultHistory history : store.catalog().totalled()) {
+        history
+            .periods()
+            .unsaved()
+            .map(sums -> new Quarter(history, sums.summary(), sums))
+            .filter(each -> isDue(history.periods(), each.summary.startMs(), due))
+            .filter(each -> each.sums.hasSums() || !failedAtMs.containsKey(each.key()))
+            .forEach(found::add);
+      }
+    }
+    found.sort(
+        Comparator.comparing((Quarter quarter) -> !quarter.sums.hasSums())
+            .thenComparingLong(quarter -> quarter.summary.firstMs()));
     return found;
   }
 
-  private List<QueryResultHistory> totalled() {
-    return store.catalog().all().stream().filter(history -> history.rules().hasRollups()).toList();
+  private static boolean isDue(DaySums periods, long startMs, Due due) {
+    return due == Due.ALL
+        || periods.isOld(startMs)
+        || (due == Due.PASSED
+            && (periods.isMoved(startMs)
+                || periods.hasPassed(startMs + QuarterHourSums.LENGTH_MS)));
+  }
+
+  /** Empty while one would refer to a rollup whose rows have moved since it was saved. */
+  public Optional<DaySumsSnapshot> snapshot() {
+    synchronized (store) {
+      return store.archive().isWritten()
+              && unsaved(Due.PASSED).stream()
+                  .anyMatch(each -> each.history.periods().isMoved(each.summary.startMs()))
+          ? Optional.empty()
+          : Optional.of(store.snapshot());
+    }
+  }
+
+  /**
+   * Records how far the log has nothing for the gaps that are left, if any are.
+   *
+   * @param readToMs the store has been given all that was committed from its start to this time
+   */
+  public void markSaved(long readToMs) {
+    long beforeMs;
+    synchronized (store) {
+      beforeMs =
+          store.catalog().totalled().stream()
+              .flatMap(history -> history.periods().unsaved().limit(1))
+              .mapToLong(oldest -> oldest.summary().startMs())
+              .reduce(readToMs - LONGEST_TRANSACTION_MS, Math::min);
+      if (!store.archive().isSearched()
+          || beforeMs < Math.max(markedMs, store.archive().savedBeforeMs()) + MARK_EVERY_MS) {
+        return;
+      }
+    }
+    if (Stream.of(ResultTopic.values()).anyMatch(each -> store.gapsIn(each).firstMs() < beforeMs)) {
+      index(SavedPeriod.allBefore(beforeMs));
+    }
+    markedMs = beforeMs;
   }
 
   private void index(SavedPeriod period) {
@@ -116,7 +227,7 @@ public final class RollupWriter {
           Instant.ofEpochMilli(next.getKey().startMs),
           e.getMessage());
     }
-    attempts.put(next.getKey(), new Attempt(store.newestCommitMs(), progressOf(next.getValue())));
+    attempts.put(next.getKey(), new Attempt(nowMs(), progressOf(next.getValue())));
     return true;
   }
 
@@ -128,7 +239,7 @@ public final class RollupWriter {
   private Map.Entry<Day, List<WholePeriod>> nextDay() {
     List<QueryResultHistory> histories;
     synchronized (store) {
-      histories = totalled();
+      histories = store.catalog().totalled();
     }
     for (QueryResultHistory history : histories) {
       for (long dayMs = dayBefore(history, Long.MAX_VALUE);
@@ -157,14 +268,15 @@ public final class RollupWriter {
       DaySums periods = history.periods();
       long endMs = day.startMs + SavedPeriod.DAY_MS;
       List<QuarterSummary> summaries = periods.summaries(day.startMs, endMs);
-      if (!periods.hasPassed(endMs) || periods.saved().day(day.startMs, summaries).isPresent()) {
+      if (!(isFinishing || periods.hasPassed(endMs))
+          || periods.saved().day(day.startMs, summaries).isPresent()) {
         return List.of();
       }
       List<WholePeriod> quarters =
           summaries.stream().flatMap(each -> history.cover().wholeQuarter(each).stream()).toList();
       Attempt last = attempts.getOrDefault(day, new Attempt(Long.MIN_VALUE, 0));
       long pauseMs = last.progress == progressOf(quarters) ? SavedPeriod.DAY_MS : DAY_PAUSE_MS;
-      return quarters.size() == summaries.size() && last.atMs <= store.newestCommitMs() - pauseMs
+      return quarters.size() == summaries.size() && last.atMs <= nowMs() - pauseMs
           ? quarters
           : List.of();
     }

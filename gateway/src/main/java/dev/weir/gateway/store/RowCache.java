@@ -44,6 +44,10 @@ final class RowCache {
     archive = source;
   }
 
+  EvictedRowReader source() {
+    return archive;
+  }
+
   synchronized void put(ShardResult result) {
     ShardResult before = leastRecentFirst.put(result.location(), result);
     rowBytes += result.bytes();

@@ -38,6 +38,18 @@ public final class SavedPeriod {
     this.resumeMs = resumeMs;
   }
 
+  /**
+   * An entry of no query. It says that the rollups have all that Kafka got before a time, so that a
+   * gap which nothing can fill is not searched for again and again.
+   */
+  static SavedPeriod allBefore(long timeMs) {
+    return new SavedPeriod("", timeMs, List.of(), Optional.empty(), 0);
+  }
+
+  boolean isOfNoQuery() {
+    return query.isEmpty();
+  }
+
   String query() {
     return query;
   }

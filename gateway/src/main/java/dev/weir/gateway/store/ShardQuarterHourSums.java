@@ -131,6 +131,33 @@ public final class ShardQuarterHourSums {
     return new ShardQuarterHourSums(totalling, key, entries, new EnumMap<>(Certainty.class));
   }
 
+  /** The same entries with empty rollups, to which the rows of each are to be added again. */
+  ShardQuarterHourSums emptied() {
+    var none = new ShardQuarterHourSums(totalling, key.shard, key.periodMs);
+    return new ShardQuarterHourSums(totalling, key, entries, none.rollups);
+  }
+
+  /** Adds the best rows of a window that has an entry, but is in no rollup. */
+  ShardQuarterHourSums plusRows(ShardResult best) {
+    Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
+    sums.computeIfPresent(
+        entry(best.positionMs()).orElseThrow().certainty(),
+        (same, rollup) -> rollup.plus(List.of(best)));
+    return new ShardQuarterHourSums(totalling, key, entries, sums);
+  }
+
+  /** Empty unless a recount only repeats, at other offsets, the one that these sums have. */
+  Optional<ShardQuarterHourSums> movedTo(ShardResult recount) {
+    return entry(recount.positionMs())
+        .filter(old -> old.isRepeatedBy(recount) && old.certainty() == totalling.certainty(recount))
+        .map(
+            old -> {
+              List<WindowIndexEntry> changed = new ArrayList<>(entries);
+              changed.set(indexOf(old.positionMs()), old.movedTo(recount.location()));
+              return new ShardQuarterHourSums(totalling, key, changed, rollups);
+            });
+  }
+
   /** Adds the result of a window that has no entry yet. */
   public ShardQuarterHourSums plus(ShardResult result) {
     Certainty certainty = totalling.certainty(result);

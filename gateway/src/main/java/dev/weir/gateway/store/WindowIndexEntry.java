@@ -93,6 +93,19 @@ public record WindowIndexEntry(
         : !isRecounted();
   }
 
+  /** Whether a recount is the one in use, written elsewhere since its topic was made again. */
+  boolean isRepeatedBy(ShardResult recount) {
+    return recount.location().topic() == best.topic()
+        && !recount.location().equals(best)
+        && !recount.summary().hasUnseen()
+        && recount.summary().stragglersIncluded() == stragglers.included();
+  }
+
+  WindowIndexEntry movedTo(ResultLocation place) {
+    return new WindowIndexEntry(
+        positionMs, late, result, certainty, place, checks, stragglers, events, corrections, edges);
+  }
+
   void write(WireWriter out) {
     out.number(positionMs).flag(late);
     if (!edges.isSound()) {

@@ -10,7 +10,6 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.MemoryRollupLog;
-import dev.weir.gateway.log.OldData;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

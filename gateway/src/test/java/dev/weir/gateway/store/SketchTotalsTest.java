@@ -12,7 +12,6 @@ import dev.weir.core.sketch.PercentileSketch;
 import dev.weir.core.sketch.Sketch;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.MemoryRollupLog;
-import dev.weir.gateway.log.OldData;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.row.ShardResult;

@@ -1,8 +1,7 @@
-package dev.weir.gateway.log;
+package dev.weir.gateway.store;
 
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.UnanswerableException;
-import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.follow.BatchFollower;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -33,8 +32,8 @@ public final class OldData {
     }
   }
 
-  /** A recount is passed over if the rows that it must be weighed with are gone. */
-  static void addRecount(ResultStore store, ShardResult... recount) {
+  /** It is left for a later search if the rows that it must be weighed with cannot be had. */
+  public static void addRecount(ResultStore store, ShardResult... recount) {
     try {
       readFor(
           () -> {
@@ -42,12 +41,14 @@ public final class OldData {
             return null;
           });
     } catch (UnanswerableException gone) {
+      store.archive().noteLoss();
       LOG.warn(
           "Totals cannot use the recount of {}: {}", recount[0].positionMs(), gone.getMessage());
     }
   }
 
-  private static void pause() {
+  /** Waits a moment. */
+  public static void pause() {
     try {
       Thread.sleep(BatchFollower.WAIT_MS);
     } catch (InterruptedException e) {

@@ -1,0 +1,110 @@
+package dev.weir.gateway.store;
+
+import static dev.weir.gateway.store.SimulatedJob.DAY;
+import static dev.weir.gateway.store.SimulatedJob.HOUR;
+import static dev.weir.gateway.store.SimulatedJob.QUARTER;
+import static dev.weir.gateway.store.SimulatedJob.truth;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.gateway.row.ResultTopic;
+import org.junit.jupiter.api.Test;
+
+/** Whatever Kafka still has gets into the rollups, whichever gateway left it out. */
+class RollupGapsTest {
+  private final SimulatedJob job = new SimulatedJob();
+
+  @Test
+  void aPausedJobsLastQuarterIsSavedByTheClock() {
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    job.publish(HOUR + 2);
+    gateway.work();
+    job.pause(HOUR);
+    gateway.work();
+    job.assertRollupsHave(0, HOUR + 2);
+  }
+
+  @Test
+  void aGatewayThatStopsSavesTheQuarterAndTheDayInProgress() {
+    job.publish(HOUR + 2);
+    SimulatedGateway.large(job).stop();
+    job.assertRollupsHave(QUARTER, HOUR + 2);
+    job.rollups.expire(SavedPart.Tier.QUARTERS);
+    job.assertRollupsHave(0, HOUR + 2);
+  }
+
+  @Test
+  void aBacklogThatOutrunsTheWriterIsReadAgain() {
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    gateway.work();
+    job.pause(12 * DAY);
+    job.publish(12 * DAY);
+    job.pause(HOUR);
+    gateway.work();
+    job.assertRollupsHave(0, 12 * DAY);
+  }
+
+  @Test
+  void quartersWhoseSumsWereDroppedAreAddedUpAgain() {
+    job.publish(DAY);
+    job.pause(HOUR);
+    SimulatedGateway small = SimulatedGateway.withHeap(job, 200_000);
+    assertThat(small.store.snapshot().sums()).anyMatch(sums -> !sums.hasSums());
+    small.work();
+    job.assertRollupsHave(0, DAY);
+  }
+
+  @Test
+  void aSnapshotWithoutSumsIsMadeGoodByTheNextGateway() {
+    job.publish(DAY);
+    job.pause(HOUR);
+    job.snapshot = SimulatedGateway.withHeap(job, 200_000).writer.snapshot();
+    assertThat(job.snapshot.orElseThrow().sums()).anyMatch(sums -> !sums.hasSums());
+    SimulatedGateway.large(job).work();
+    job.assertRollupsHave(0, DAY);
+  }
+
+  @Test
+  void aFirstGatewayThatComesDaysLateSavesThoseDaysAndDoesNotCallThemTooOld() {
+    job.publish(5 * DAY);
+    job.pause(HOUR);
+    SimulatedGateway late = SimulatedGateway.large(job);
+    late.store.archive().expectSearch(true);
+    assertThatThrownBy(
+            () ->
+                late.store
+                    .totals()
+                    .span(
+                        SimulatedJob.JOB.queries().get(0),
+                        SimulatedJob.timeOf(0),
+                        SimulatedJob.timeOf(DAY)))
+        .hasMessageContaining("Try again soon");
+    late.work();
+    job.assertRollupsHave(0, 5 * DAY);
+  }
+
+  @Test
+  void aRecountThatOneGatewayPassedOverIsUsedByTheNext() {
+    job.publish(3 * DAY, nth -> nth == 7);
+    SimulatedGateway full = SimulatedGateway.large(job);
+    full.work();
+    full.store.readOldRowsFrom(EvictedRowReader.NONE);
+    job.recount(7);
+    job.publish(2 * DAY);
+    full.save();
+    assertThat(full.spend(0, DAY)).isNotEqualTo(truth(0, DAY));
+    SimulatedGateway.large(job).work();
+    job.assertRollupsHave(0, DAY);
+  }
+
+  @Test
+  void aRecountIsFoundInATopicThatWasMadeAgain() {
+    job.publish(HOUR, nth -> nth == 7);
+    job.recount(7);
+    SimulatedGateway.large(job).work();
+    job.delete(ResultTopic.RECOUNTS);
+    job.recount(7);
+    SimulatedGateway.large(job).work();
+    assertThat(SimulatedGateway.large(job).spend(6, 9)).isEqualTo(truth(6, 9));
+  }
+}
