@@ -5,6 +5,7 @@ import dev.weir.cli.author.JobTrial;
 import dev.weir.cli.author.TableTrial;
 import dev.weir.cli.author.TopicSample;
 import dev.weir.core.job.Job;
+import dev.weir.engine.node.TopicClashes;
 import dev.weir.query.JobFile;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ final class CheckCommand implements Callable<Integer> {
   public Integer call() {
     String text = job == null ? JobFile.defaultText() : JobFile.read(job);
     Job parsed = JobFile.parse(text);
+    TopicClashes.requireNoneIn(parsed);
     PrintWriter out = command.commandLine().getOut();
     out.println(JobExplanation.of(parsed));
     if (kafka == null) {

@@ -10,6 +10,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.node.TopicClashes;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -71,14 +72,11 @@ final class ExportCommand implements Runnable {
     TopicNames topics = jobOptions.topics();
     JobHistory history = RunningJobOptions.history(kafka, topics);
     JobManifest manifest = history.latest();
-    Job job = history.job(manifest);
     List<Job> versions = history.versions().stream().map(history::outline).toList();
     var turn = new ExportTurn(topics, queryName != null);
     String query = ExportedQuery.choose(versions, queryName, name -> isBegun(kafka, name, turn));
     into = outputOf(query);
-    if (topics.isOwn(into) || job.topics().contains(into)) {
-      throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
-    }
+    TopicClashes.requireFreeOutput(history, topics, into);
     var rows =
         new FlattenersByJobVersion(
             new JobHistoryFollower(kafka, topics, history), query, withSchema);

@@ -4,10 +4,10 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.SchemaArchive;
+import dev.weir.engine.node.TopicClashes;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -56,12 +56,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, job.topics());
     JobManifest manifest = history.latest();
-    TopicNames topics = job.topics();
-    if (history.versions().stream()
-            .anyMatch(each -> topics.ofVersion(each.jobVersion()).isOwn(into))
-        || manifest.job().topics().contains(into)) {
-      throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
-    }
+    TopicClashes.requireFreeOutput(history, job.topics(), into);
     long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);
     long toMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to);
     try (var writer =

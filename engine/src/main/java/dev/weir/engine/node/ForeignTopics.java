@@ -3,16 +3,22 @@ package dev.weir.engine.node;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.JobIdHeader;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
@@ -25,6 +31,9 @@ record ForeignTopics(KafkaSettings kafka, Admin admin) {
 
   private static final int LAST_RECORDS = 100;
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Pattern NODE_NAME = Pattern.compile(".*-[0-9a-f]{6}");
+
+  record Report(String node, int version) {}
 
   static SetupException refusal(List<String> taken) {
     return new SetupException(
@@ -57,13 +66,35 @@ record ForeignTopics(KafkaSettings kafka, Admin admin) {
   }
 
   private static boolean hasJobsId(TopicReader reader, String topic) {
+    return endsWithAny(reader, topic, record -> JobIdHeader.of(record).isPresent());
+  }
+
+  /** A broker may make a status topic on demand, for a gateway that has outlived its job. */
+  boolean hasOnlyNodesReports(String topic) {
+    try (var reader = new TopicReader(kafka, IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
+      return !isEmpty(reader, topic) && !endsWithAny(reader, topic, each -> !isNodesReport(each));
+    }
+  }
+
+  /** Each has a version, and is keyed by the node that it names. */
+  private static boolean isNodesReport(ConsumerRecord<byte[], byte[]> record) {
+    String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
+    return NODE_NAME.matcher(key).matches()
+        && Optional.ofNullable(record.value())
+            .flatMap(json -> JsonRecords.parse(json, Report.class))
+            .filter(report -> report.version() > 0 && key.equals(report.node()))
+            .isPresent();
+  }
+
+  private static boolean endsWithAny(
+      TopicReader reader, String topic, Predicate<ConsumerRecord<byte[], byte[]>> test) {
     Map<TopicPartition, Long> ends = reader.ends(reader.partitionsOf(topic));
     Map<TopicPartition, Long> starts = reader.starts(List.copyOf(ends.keySet()));
     AtomicBoolean isFound = new AtomicBoolean();
     reader.readRanges(
         partition -> Math.max(starts.get(partition), ends.get(partition) - LAST_RECORDS),
         ends,
-        RecordSink.of(record -> isFound.compareAndSet(false, JobIdHeader.of(record).isPresent())),
+        RecordSink.of(record -> isFound.compareAndSet(false, test.test(record))),
         isFound::get);
     return isFound.get();
   }

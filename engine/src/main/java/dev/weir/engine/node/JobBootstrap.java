@@ -222,6 +222,7 @@ final class JobBootstrap {
               .formatted(owner.get(), job.namespace()));
     }
     if (existing.isEmpty()) {
+      TopicClashes.requireNoneIn(job);
       List<String> taken = persist(this::topicsOfOthers);
       if (!taken.isEmpty() && history().isEmpty()) { // Another node may just have begun.
         throw ForeignTopics.refusal(taken);
@@ -239,7 +240,9 @@ final class JobBootstrap {
       // Junk beside manifests is passed over, and a node reads the time before it proposes one.
       present.removeAll(Set.of(topics.job(), topics.clock(), topics.status()));
     }
-    return new ForeignTopics(kafka, admin).among(present);
+    ForeignTopics foreign = new ForeignTopics(kafka, admin);
+    present.removeIf(topic -> topic.equals(topics.status()) && foreign.hasOnlyNodesReports(topic));
+    return foreign.among(present);
   }
 
   private boolean hasOnePartition(String topic) {

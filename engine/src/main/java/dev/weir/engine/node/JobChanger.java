@@ -320,7 +320,10 @@ public final class JobChanger {
         .forEach(each -> topicsOf(each, history.outline(each)).forEach(added::remove));
     // No other program would choose the hash in such a name.
     added.removeIf(topic -> topic.startsWith(topics.table("")));
-    added.retainAll(await(admin.listTopics().names()));
+    Set<String> existing = await(admin.listTopics().names());
+    TopicClashes.requireNoneAfter(
+        history, JobRemoval.ownedBy(topics, history, existing), job, added);
+    added.retainAll(existing);
     List<String> taken = new ForeignTopics(kafka, admin).among(added);
     if (!taken.isEmpty()) {
       requireNoChangeAfter(history.latest());

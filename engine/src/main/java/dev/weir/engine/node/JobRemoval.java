@@ -2,7 +2,6 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
-import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -10,7 +9,6 @@ import dev.weir.engine.status.NodeStatus;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
-import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +42,7 @@ public final class JobRemoval {
     this.admin = admin;
     this.names = names;
     Set<String> existing = await(admin.listTopics().names());
-    Set<String> needed = readBy(history);
+    Set<String> needed = TopicClashes.readBy(history);
     Set<String> ownGroups = groupsOf(names, history);
     for (String topic : existing) {
       Optional<TopicNames> other = jobDefinedIn(topic, existing);
@@ -52,7 +50,7 @@ public final class JobRemoval {
           .flatMap(this::otherHistory)
           .ifPresent(
               its -> {
-                needed.addAll(readBy(its));
+                needed.addAll(TopicClashes.readBy(its));
                 needed.addAll(ownedBy(other.get(), its, existing));
                 ownGroups.removeAll(groupsOf(other.get(), its));
               });
@@ -83,17 +81,7 @@ public final class JobRemoval {
     }
   }
 
-  private static Set<String> readBy(JobHistory history) {
-    Set<String> read = new HashSet<>();
-    for (JobManifest version : history.versions()) {
-      Job job = history.job(version);
-      read.addAll(job.topics());
-      FollowedTable.of(job).forEach(table -> read.add(table.topic()));
-    }
-    return read;
-  }
-
-  private static Set<String> ownedBy(TopicNames names, JobHistory history, Set<String> existing) {
+  static Set<String> ownedBy(TopicNames names, JobHistory history, Set<String> existing) {
     List<TopicSpec> specs =
         new ArrayList<>(TopicSpec.unsharded(names, history.first().byArrival()));
     for (JobManifest version : history.versions()) {

@@ -1,0 +1,116 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.status.NodeNote;
+import dev.weir.kafka.JsonRecords;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Weir writes to no topic that a job reads, and knows its own records from another program's. */
+class OthersTopicsIT {
+  @TempDir private Path folder;
+
+  private static String following(Site site, String table) {
+    return """
+        namespace: %s
+        topic: %s
+        fields:
+          campaign_id: {type: text}
+        tables:
+          campaigns: {topic: %s, columns: {id: {type: text}, advertiser: {type: text}}}
+        queries:
+          q:
+            sql: >
+              SELECT c.advertiser, COUNT(*) AS n
+              FROM `%2$s` i JOIN campaigns c ON i.campaign_id = c.id
+              GROUP BY TUMBLE(INTERVAL '5' SECOND), c.advertiser
+        """
+        .formatted(site.topics().namespace(), site.input(), table);
+  }
+
+  @Test
+  void aJobThatReadsATopicWithOneOfItsOwnNamesIsRefused() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin()) {
+      String input = site.topics().decisions();
+      admin.createTopics(List.of(new NewTopic(input, 1, (short) 1))).all().get();
+      String text =
+          site.jobText()
+              .replace("topic: " + site.input(), "topic: " + input)
+              .replace("FROM " + site.input(), "FROM `" + input + "`");
+      Path file = site.write("clash.yaml", text);
+      MistakesIT.assertExplained(site.start("check", "--job", file), "reads " + input);
+      MistakesIT.assertExplained(run(site, file), "reads " + input);
+    }
+  }
+
+  @Test
+  void noChangeAndNoCommandWritesToTheTopicOfATable() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin()) {
+      String namespace = site.topics().namespace();
+      String table = namespace + ".campaigns";
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic(table, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+          .all()
+          .get();
+      site.createInput(1, "LogAppendTime");
+      run(site, site.write("follows.yaml", following(site, table)));
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> JobHistory.read(site.kafka(), site.topics()).isPresent());
+      for (String command : List.of("replay", "export")) {
+        MistakesIT.assertExplained(
+            site.start(command, "--namespace", namespace, "--into", table),
+            "Give --into a new one");
+      }
+      for (String own : List.of(site.topics().plan(), site.topics().ofVersion(2).plan())) {
+        Path file = site.write("changed.yaml", following(site, own));
+        MistakesIT.assertExplained(site.start("apply", "--job", file, "--force"), "reads " + own);
+      }
+    }
+  }
+
+  @Test
+  void theReportsOfAGatewayThatOutlivedItsJobDoNotBarTheNextJob() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      String status = site.topics().status();
+      admin.createTopics(List.of(new NewTopic(status, 1, (short) 1))).all().get();
+      site.createInput(1, "LogAppendTime");
+      var note = new NodeNote("gateway-0a1b2c", NodeNote.Kind.STOPPED, "Stopped on request.");
+      String json = new String(JsonRecords.writeVersioned(note), StandardCharsets.UTF_8);
+      producer.send(new ProducerRecord<>(status, note.node(), json)).get();
+      site.startNode("--roles", "reader,merger");
+      assertThat(site.awaitWindows(windows -> !windows.isEmpty())).isNotEmpty();
+    }
+  }
+
+  private ChildProcess run(Site site, Path job) {
+    return site.start(
+        "run",
+        "--job",
+        job,
+        "--data-dir",
+        folder.resolve("node"),
+        "--http-port",
+        0,
+        "--roles",
+        "reader,merger");
+  }
+}
