@@ -2,6 +2,7 @@ package dev.weir.gateway.table;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,8 +16,10 @@ public final class ColumnarTable {
 
   public static final ColumnarTable EMPTY = new ColumnarTable(List.of(), 0);
 
-  /** All but the last are full. */
   private final Page[] pages;
+
+  /** The first row of each page. Null if all but the last have {@link Page#ROWS}, as is usual. */
+  private final int[] firstRows;
 
   private final int fields;
   private final int size;
@@ -27,6 +30,17 @@ public final class ColumnarTable {
     this.fields = fields;
     size = pages.stream().mapToInt(Page::rows).sum();
     bytes = pages.stream().mapToLong(Page::size).sum();
+    firstRows = hasShortPage(pages) ? firstRowsOf(pages) : null;
+  }
+
+  private static boolean hasShortPage(List<Page> pages) {
+    return pages.stream().limit(Math.max(0, pages.size() - 1)).anyMatch(p -> p.rows() < Page.ROWS);
+  }
+
+  private static int[] firstRowsOf(List<Page> pages) {
+    int[] firsts = new int[pages.size()];
+    Arrays.setAll(firsts, at -> at == 0 ? 0 : firsts[at - 1] + pages.get(at - 1).rows());
+    return firsts;
   }
 
   public int size() {
@@ -38,11 +52,28 @@ public final class ColumnarTable {
   }
 
   Page pageOf(int row) {
-    return pages[row / Page.ROWS];
+    return pages[numberOfPage(row)];
+  }
+
+  private int numberOfPage(int row) {
+    if (firstRows == null) {
+      return row / Page.ROWS;
+    }
+    int found = Arrays.binarySearch(firstRows, row);
+    return found < 0 ? -2 - found : found;
+  }
+
+  int placeInPage(int row) {
+    return firstRows == null ? row % Page.ROWS : row - firstRows[numberOfPage(row)];
+  }
+
+  /** Counting the row itself. */
+  int rowsLeftInPage(int row) {
+    return pageOf(row).rows() - placeInPage(row);
   }
 
   public byte[] name(int row) {
-    return pageOf(row).name(row % Page.ROWS);
+    return pageOf(row).name(placeInPage(row));
   }
 
   /** A row's values of the group fields. */
@@ -52,17 +83,17 @@ public final class ColumnarTable {
   }
 
   public double get(int row, int column) {
-    return pageOf(row).get(row % Page.ROWS, column);
+    return pageOf(row).get(placeInPage(row), column);
   }
 
   /** Adds a row's first columns to an array of sums, one column for each sum. */
   public void addTo(double[] sums, int row) {
-    pageOf(row).addTo(sums, row % Page.ROWS);
+    pageOf(row).addTo(sums, placeInPage(row));
   }
 
   /** False for a row past the last. */
   public boolean nameBeginsWith(int row, byte[] prefix) {
-    return row < size && pageOf(row).compareStart(row % Page.ROWS, prefix) == 0;
+    return row < size && pageOf(row).compareStart(placeInPage(row), prefix) == 0;
   }
 
   /** The first row whose name does not sort before some bytes, or else the number of rows. */
@@ -71,7 +102,7 @@ public final class ColumnarTable {
     int high = size;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (pageOf(middle).compareStart(middle % Page.ROWS, name) < 0) {
+      if (pageOf(middle).compareStart(placeInPage(middle), name) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -80,14 +111,28 @@ public final class ColumnarTable {
     return low;
   }
 
+  /** All pages but the last are written full, since older builds read no others. */
   public void write(WireWriter out) {
-    out.list(List.of(pages), (page, to) -> to.bytes(page.toBytes()));
+    Page[] full = firstRows == null ? pages : inFullPages().pages;
+    out.list(List.of(full), (page, to) -> to.bytes(page.toBytes()));
+  }
+
+  private ColumnarTable inFullPages() {
+    double[] cells = new double[pages[0].width()];
+    TableWriter out = new TableWriter(fields, cells.length, PageSpace.HEAP, Long.MAX_VALUE);
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; column < cells.length; column++) {
+        cells[column] = get(row, column);
+      }
+      out.add(name(row), cells);
+    }
+    return out.finish();
   }
 
   /** Throws if it is not a table of this shape. */
   public static ColumnarTable read(WireReader in, int fields, int width, PageSpace space) {
     List<Page> pages = in.list(from -> new Page(space.keep(from.bytes()), width).checked());
-    if (pages.stream().limit(Math.max(0, pages.size() - 1)).anyMatch(p -> p.rows() < Page.ROWS)) {
+    if (hasShortPage(pages)) {
       throw new IllegalArgumentException("A page is short");
     }
     return new ColumnarTable(pages, fields);

@@ -36,13 +36,15 @@ final class NameWords {
     Arrays.fill(tables, first, size, table);
     for (int from = first, to; from < size; from = to) {
       to = endOfRun(from, size);
-      table.pageOf(rows[from]).readNames(rows[from] % Page.ROWS, to - from, this, from, scratch);
+      table
+          .pageOf(rows[from])
+          .readNames(table.placeInPage(rows[from]), to - from, this, from, scratch);
     }
   }
 
   /** Where the rows from some place on cease to adjoin in one page. */
   int endOfRun(int from, int limit) {
-    int most = Math.min(limit, from + Page.ROWS - rows[from] % Page.ROWS);
+    int most = Math.min(limit, from + tables[from].rowsLeftInPage(rows[from]));
     if (rows[most - 1] - rows[from] == most - 1 - from) {
       return most;
     }
@@ -90,7 +92,7 @@ final class NameWords {
   }
 
   private long word(int at, int index) {
-    return tables[at].pageOf(rows[at]).nameWord(rows[at] % Page.ROWS, index);
+    return tables[at].pageOf(rows[at]).nameWord(tables[at].placeInPage(rows[at]), index);
   }
 
   void dropFirst(int count) {

@@ -24,6 +24,9 @@ final class Page {
 
   static final int ROWS = 8192;
 
+  /** A page ends early once its names take this much, which only names of kilobytes do. */
+  static final int NAME_BYTES = 16 << 20;
+
   private static final int BYTES_PER_COLUMN = 1 + Integer.BYTES;
 
   /** So that a word can be read at any place in a name. */
@@ -54,6 +57,10 @@ final class Page {
     }
     occupied = IntStream.range(0, width).filter(column -> !isZero(column)).toArray();
     namePlaces = placeOfForm(width);
+  }
+
+  int width() {
+    return forms.length;
   }
 
   private static VarHandle viewOf(Class<?> array) {

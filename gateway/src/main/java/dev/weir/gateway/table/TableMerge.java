@@ -56,7 +56,7 @@ public final class TableMerge {
         Page page = table.pageOf(rows[from]);
         for (int column = fromColumn; column < toColumn; column++) {
           if (!page.isZero(column) || (how == Combine.REPLACE && columns[column] != null)) {
-            page.read(column, rows[from] % Page.ROWS, to - from, values, scratch);
+            page.read(column, table.placeInPage(rows[from]), to - from, values, scratch);
             combine(column(column), from, to - from, how);
           }
         }

@@ -43,6 +43,7 @@ public final class TableSorter {
   private final PageSpace scratch;
   private final List<Row> unsorted = new ArrayList<>();
   private final List<ColumnarTable> runs = new ArrayList<>();
+  private long nameBytes;
   private int pages;
 
   public TableSorter(int fields, int width, PageSpace scratch) {
@@ -54,7 +55,8 @@ public final class TableSorter {
   /** It keeps both arrays. */
   public void add(byte[] name, double[] cells) {
     unsorted.add(new Row(name, cells));
-    if (unsorted.size() == Page.ROWS) {
+    nameBytes += name.length;
+    if (unsorted.size() == Page.ROWS || nameBytes >= Page.NAME_BYTES) {
       runs.add(sortInto(scratch));
       for (int count = ++pages; count % RUNS_PER_MERGE == 0; count /= RUNS_PER_MERGE) {
         runs.add(mergeInto(scratch, runs.subList(runs.size() - RUNS_PER_MERGE, runs.size())));
@@ -80,6 +82,7 @@ public final class TableSorter {
       }
     }
     unsorted.clear();
+    nameBytes = 0;
     return out.finish();
   }
 

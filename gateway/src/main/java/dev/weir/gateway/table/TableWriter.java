@@ -10,6 +10,7 @@ public final class TableWriter {
 
   private final int fields;
   private final PageSpace space;
+  private final long nameBytesPerPage;
   private final List<Page> pages = new ArrayList<>();
   private final GroupNames names = new GroupNames();
 
@@ -19,6 +20,11 @@ public final class TableWriter {
   private int capacity = 8;
 
   public TableWriter(int fields, int width, PageSpace space) {
+    this(fields, width, space, Page.NAME_BYTES);
+  }
+
+  TableWriter(int fields, int width, PageSpace space, long nameBytesPerPage) {
+    this.nameBytesPerPage = nameBytesPerPage;
     this.fields = fields;
     this.space = space;
     columns = new double[width][];
@@ -38,9 +44,9 @@ public final class TableWriter {
   void add(NameWords batch, int[] order, double[][] cells) {
     for (int from = 0; from < batch.size(); ) {
       int firstRow = names.size();
-      int count = Math.min(batch.size() - from, Page.ROWS - firstRow);
-      for (int nth = 0; nth < count; nth++) {
-        addName(batch.name(order[from + nth]));
+      int count = 0;
+      for (; from + count < batch.size() && !isPageFull(); count++) {
+        addName(batch.name(order[from + count]));
       }
       for (int column = 0; column < columns.length; column++) {
         double[] source = cells[column];
@@ -74,8 +80,12 @@ public final class TableWriter {
     return columns[column];
   }
 
+  private boolean isPageFull() {
+    return names.size() == Page.ROWS || names.start(names.size()) >= nameBytesPerPage;
+  }
+
   private void endPageIfFull() {
-    if (names.size() == Page.ROWS) {
+    if (isPageFull()) {
       endPage();
     }
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,39 @@ class ColumnarTableTest {
 
   @TempDir private Path folder;
   private final Random random = new Random(1);
+
+  @Test
+  void veryLongNamesAreSortedInSmallPagesAndStoredInFullOnes() {
+    int rows = 1001;
+    IntFunction<byte[]> name =
+        row -> SortableName.spell("%05d".formatted(row) + "x".repeat(80_000));
+    List<Integer> pageBytes = new ArrayList<>();
+    PageSpace measured =
+        page -> {
+          pageBytes.add(page.length);
+          return PageSpace.HEAP.keep(page);
+        };
+    TableSorter sorter = new TableSorter(1, 1, measured);
+    for (int nth = 0; nth < rows; nth++) {
+      int row = nth * 400 % rows;
+      sorter.add(name.apply(row), new double[] {row});
+    }
+    ColumnarTable sorted = sorter.finish(measured);
+    assertThat(pageBytes).allMatch(bytes -> bytes < 20 << 20);
+
+    WireWriter out = new WireWriter();
+    sorted.write(out);
+    ColumnarTable stored =
+        WireReader.parse(out.seal(), in -> ColumnarTable.read(in, 1, 1, PageSpace.HEAP))
+            .orElseThrow();
+    for (ColumnarTable table : List.of(sorted, stored)) {
+      assertThat(table.size()).isEqualTo(rows);
+      for (int row = 0; row < rows; row++) {
+        assertThat(table.firstFrom(name.apply(row))).isEqualTo(row);
+        assertThat(table.get(row, 0)).isEqualTo(row);
+      }
+    }
+  }
 
   @Test
   void rowsInAnyOrderComeBackSortedAndUnchangedFromDiskAndFromTheirBytes() {
