@@ -105,10 +105,6 @@ final class TableCopier implements AutoCloseable {
   /** The record that displaced a lost one may be beyond this look's ends. */
   private Look beforeLoss;
 
-  // The search for a row that shows the parser how the topic is keyed.
-  private int toLearnFrom;
-  private boolean hasExample;
-
   // The sweep, if there is one.
   private GroupDictionary met;
   private int swept;
@@ -133,6 +129,7 @@ final class TableCopier implements AutoCloseable {
     this.probe = probe;
     this.table = table;
     parser = new RowParser(table);
+    parser.consult(() -> batch.rows());
     topicId = from.topicId();
     freshMs = from.freshMs();
     offsets = from.offsets().stream().mapToLong(Long::longValue).toArray();
@@ -186,9 +183,6 @@ final class TableCopier implements AutoCloseable {
     batch = new ChangeBatch(rows, mostBytes);
     this.earliestMs = earliestMs;
     this.latestMs = latestMs;
-    while (toLearnFrom < rows.versions() && !hasExample) {
-      hasExample = parser.learnFrom(rows.restate(toLearnFrom++));
-    }
     try {
       if (lost != null && lost.isBeingStated()) {
         conclude();

@@ -168,6 +168,11 @@ final class AvroReader implements RecordReader {
     }
   }
 
+  @Override
+  public boolean declares(List<String> path) {
+    return has(schema, AvroAliases.resolvePath(schema, path));
+  }
+
   private void visit(Schema type, FieldPathNode member, int depth) throws IOException {
     if (depth > DEEPEST || --valuesLeft < 0) {
       throw new IOException("too many values");

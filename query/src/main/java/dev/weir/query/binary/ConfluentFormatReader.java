@@ -41,6 +41,9 @@ final class ConfluentFormatReader implements RecordReader {
   private int passed;
   private RecordReader last;
 
+  /** The same reader, even where the next event may not be given to it unasked. */
+  private RecordReader chosen;
+
   /** Finds the reader for what follows the id of one schema. */
   private interface Chooser {
     RecordReader readerOf(byte[] buffer, int start, int length);
@@ -62,14 +65,19 @@ final class ConfluentFormatReader implements RecordReader {
 
   @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
-    RecordReader reader = readerOf(buffer, start, length);
-    return reader.read(buffer, start + passed, length - passed, into);
+    chosen = readerOf(buffer, start, length);
+    return chosen.read(buffer, start + passed, length - passed, into);
   }
 
   @Override
   public String read(byte[] buffer, int start, int length, FoundValues into) {
-    RecordReader reader = readerOf(buffer, start, length);
-    return reader.read(buffer, start + passed, length - passed, into);
+    chosen = readerOf(buffer, start, length);
+    return chosen.read(buffer, start + passed, length - passed, into);
+  }
+
+  @Override
+  public boolean declares(List<String> path) {
+    return chosen.declares(path);
   }
 
   /** Most events begin as the last one did. */

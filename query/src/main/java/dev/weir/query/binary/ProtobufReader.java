@@ -92,6 +92,11 @@ final class ProtobufReader implements RecordReader {
     }
   }
 
+  @Override
+  public boolean declares(List<String> path) {
+    return exampleAt(type, path, !top.isStrict()) != null;
+  }
+
   /** Null unless a wanted member is of a type that no file at hand defines. */
   private static String visit(Members message, FieldPathNode parent, Object[] into) {
     for (var wanted : parent.inner.entrySet()) {

@@ -1,5 +1,7 @@
 package dev.weir.query.binary;
 
+import java.util.List;
+
 /** Finds a job's members in an event of a binary format. One thread owns an instance. */
 public interface RecordReader {
 
@@ -24,5 +26,10 @@ public interface RecordReader {
   default String read(byte[] buffer, int start, int length, FoundValues into) {
     into.clear();
     return read(buffer, start, length, into.objects);
+  }
+
+  /** Whether the schema of the last event has a member, even if that event leaves it null. */
+  default boolean declares(List<String> path) {
+    return false;
   }
 }

@@ -25,9 +25,15 @@ public final class RecordReaderFactory {
    * @throws RuntimeException if the job's own schema is ill-formed, or lacks one of its members
    */
   public static RecordReader of(Encoding encoding, List<Field> members) {
+    return of(encoding, members, members.size());
+  }
+
+  /** The same, where the job's own schema needs only so many of the first members. */
+  public static RecordReader of(Encoding encoding, List<Field> members, int needed) {
     return switch (encoding.kind()) {
-      case AVRO -> withRegistry(encoding, members).orElseGet(() -> avro(encoding, members));
-      case PROTOBUF -> withRegistry(encoding, members).orElseGet(() -> protobuf(encoding, members));
+      case AVRO -> withRegistry(encoding, members).orElseGet(() -> avro(encoding, members, needed));
+      case PROTOBUF ->
+          withRegistry(encoding, members).orElseGet(() -> protobuf(encoding, members, needed));
       case JSON -> throw new IllegalArgumentException("JSON is not a binary format");
     };
   }
@@ -81,17 +87,17 @@ public final class RecordReaderFactory {
         .map(schemas -> new ConfluentFormatReader(encoding.kind(), schemas, members));
   }
 
-  private static RecordReader avro(Encoding encoding, List<Field> members) {
+  private static RecordReader avro(Encoding encoding, List<Field> members, int needed) {
     Schema schema = AvroReader.parse(List.of(), encoding.schema().orElseThrow());
     List<Field> renamed = AvroAliases.resolve(schema, members);
-    requireAll(renamed, field -> AvroReader.has(schema, field.path()));
+    requireAll(renamed.subList(0, needed), field -> AvroReader.has(schema, field.path()));
     return new AvroReader(schema, FieldPathNode.treeOf(renamed));
   }
 
-  private static RecordReader protobuf(Encoding encoding, List<Field> members) {
+  private static RecordReader protobuf(Encoding encoding, List<Field> members, int needed) {
     FileDescriptor file = ProtoSchemaParser.parse(Map.of(), encoding.schema().orElseThrow());
     Descriptor type = message(file, encoding);
-    requireAll(members, field -> ProtobufReader.has(type, field));
+    requireAll(members.subList(0, needed), field -> ProtobufReader.has(type, field));
     return new ProtobufReader(type, FieldPathNode.treeOf(members), new ProtobufScanner());
   }
 

@@ -1,28 +1,16 @@
 package dev.weir.query.table;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.weir.core.job.Decoder;
-import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
-import dev.weir.query.binary.RecordReader;
-import dev.weir.query.binary.RecordReaderFactory;
 import dev.weir.query.binary.SchemaReadyBatchGate;
-import dev.weir.query.format.FieldPaths;
 import dev.weir.query.format.FieldValues;
 import dev.weir.query.message.InvalidEventMessages;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Makes rows of the records of a table's topic. One thread owns an instance. */
 public final class RowParser {
@@ -30,35 +18,29 @@ public final class RowParser {
   /** So that a row of 64 columns fits in a record of Kafka's usual size. */
   private static final int LONGEST_TEXT_BYTES = 4096;
 
-  private static final int FRAME_BYTES = 5;
-  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
-  private static final ObjectMapper JSON =
-      JsonMapper.builder()
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build();
-
   private final FollowedTable table;
   private final List<Field> columns;
   private final Event judged = new Event(1);
 
-  /** Null for JSON. */
-  private final RecordReader binary;
+  private final RowValueReader reader;
 
   /** Null without a registry. */
   private final SchemaReadyBatchGate schemas;
 
   private String problem;
 
-  /** A recent row, which shows whether record keys are join keys in this topic. It may be null. */
-  private RowChange example;
+  // What the good rows so far show of how the topic is keyed.
+  private boolean hasSeenRow;
+  private boolean hasSeenOtherKey;
+  private boolean hasSeenNoKey;
+
+  /** Rows that others have copied, which are looked at only if that is needed; or null. */
+  private Supplier<TableRows> unseen;
 
   public RowParser(FollowedTable table) {
     this.table = table;
     columns = table.columns();
-    boolean isJson = table.encoding().kind() == Encoding.Kind.JSON;
-    binary = isJson ? null : RecordReaderFactory.of(table.encoding(), columns);
+    reader = new RowValueReader(table);
     schemas = table.encoding().registry().map(SchemaReadyBatchGate::new).orElse(null);
   }
 
@@ -70,43 +52,53 @@ public final class RowParser {
    */
   public RowChange parse(byte[] key, byte[] value, long fromMs, UnaryOperator<byte[]> rowOf) {
     problem = null;
-    byte[] recordKey = key == null ? new byte[0] : key;
     if (value == null) {
-      return new RowChange(recordKey, null, fromMs);
+      return new RowChange(key == null ? namelessKey() : key, null, fromMs);
     }
-    Object[] found = new Object[columns.size()];
-    boolean isKept = true;
-    if (binary != null) {
-      byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
-      problem = binary.read(padded, 0, value.length, found);
-    } else {
-      isKept = readJson(value, found);
-    }
-    Object[] cells = new Object[found.length];
-    boolean isWellFormed = problem == null;
-    byte[] before = isWellFormed || key == null ? null : rowOf.apply(recordKey);
-    boolean trustsKey = isWellFormed || keysNameRows();
-    for (int column = 0; column < cells.length; column++) {
-      Object member = isWellFormed ? found[column] : null;
-      if (member != null || !table.keyColumns().contains(column)) {
-        cells[column] = isWellFormed ? judge(column, member) : RowCells.BAD;
-      } else if (before != null) {
-        cells[column] = RowCells.cell(before, 0, column);
-      } else if (trustsKey && (isWellFormed || key != null)) {
-        cells[column] = judge(column, key == null ? null : inKey(key, column));
-      } else {
-        cells[column] = RowCells.BAD;
-      }
-    }
-    byte[] row = RowCells.spell(cells);
-    problem = isKept ? problem : null;
+    problem = reader.read(value);
+    byte[] row =
+        RowCells.spell(
+            problem == null
+                ? cellsRead(key)
+                : cellsUnread(key, key == null ? null : rowOf.apply(key)));
+    problem = reader.isDeletion() ? null : problem;
     var change =
-        new RowChange(
-            key == null ? RowCells.project(row, table.keyColumns()) : key,
-            isKept ? row : null,
-            fromMs);
+        new RowChange(key == null ? keyOf(row) : key, reader.isDeletion() ? null : row, fromMs);
     learnFrom(change);
     return change;
+  }
+
+  private Object[] cellsRead(byte[] key) {
+    Object[] cells = new Object[columns.size()];
+    for (int column = 0; column < cells.length; column++) {
+      boolean isInKey = key != null && table.keyColumns().contains(column) && reader.lacks(column);
+      cells[column] = judge(column, isInKey ? reader.inKey(key, column) : reader.member(column));
+    }
+    return cells;
+  }
+
+  /** All are bad, but for the join key if a known row or the record's key gives that. */
+  private Object[] cellsUnread(byte[] key, byte[] known) {
+    Object[] cells = badCells();
+    for (int column : table.keyColumns()) {
+      if (known != null) {
+        cells[column] = RowCells.cell(known, 0, column);
+      } else if (key != null && keysNameRows()) {
+        cells[column] = judge(column, reader.inKey(key, column));
+      }
+    }
+    return cells;
+  }
+
+  /** The record key that stands in for a missing one. */
+  private byte[] keyOf(byte[] row) {
+    byte[] joinKey = RowCells.project(row, table.keyColumns());
+    return RowCells.hasBad(joinKey) ? namelessKey() : joinKey;
+  }
+
+  /** That of all records which have no key, and whose values do not say which row they are. */
+  public byte[] namelessKey() {
+    return RowCells.project(lostOfAnyJoinKey(), table.keyColumns());
   }
 
   /**
@@ -115,15 +107,8 @@ public final class RowParser {
    * @param known a row that the key has had, whose join key it keeps, or null
    */
   public byte[] lost(byte[] key, byte[] known) {
-    Object[] cells = badCells();
-    for (int column : table.keyColumns()) {
-      if (known != null) {
-        cells[column] = RowCells.cell(known, 0, column);
-      } else if (keysNameRows()) {
-        cells[column] = judge(column, inKey(key, column));
-      }
-    }
-    return RowCells.asLost(RowCells.spell(cells));
+    byte[] row = RowCells.spell(cellsUnread(key, known));
+    return RowCells.hasBad(keyOf(row)) ? lostOfAnyJoinKey() : RowCells.asLost(row);
   }
 
   /** A row that stands for lost records which may have had any join key that no row has. */
@@ -140,22 +125,46 @@ public final class RowParser {
     return columns.stream().map(any -> RowCells.BAD).toArray();
   }
 
-  /** Takes a row as an example of how the topic is keyed, unless it is bad or deleted. */
-  public boolean learnFrom(RowChange row) {
-    boolean isGood = row != null && row.cells() != null && !RowCells.hasBad(row.cells());
-    example = isGood ? row : example;
-    return isGood;
+  /** Takes the rows that it did not parse itself as evidence of how the topic is keyed. */
+  public void consult(Supplier<TableRows> rows) {
+    unseen = rows;
   }
 
-  /** Whether record keys are join keys in this topic. It may set a {@link #problem} if none is. */
+  /** Whether record keys are join keys in every good row, of which there is one at least. */
   public boolean keysNameRows() {
-    return example != null
-        && table.keyColumns().stream()
-            .allMatch(
-                column ->
-                    Objects.equals(
-                        judge(column, inKey(example.recordKey(), column)),
-                        RowCells.cell(example.cells(), 0, column)));
+    learnFromUnseen();
+    return hasSeenRow && !hasSeenOtherKey;
+  }
+
+  /** Whether every good row's record had a key, and there is one at least. */
+  public boolean rowsHaveKeys() {
+    learnFromUnseen();
+    return hasSeenRow && !hasSeenNoKey;
+  }
+
+  private void learnFromUnseen() {
+    if (unseen != null) {
+      TableRows rows = unseen.get();
+      unseen = null;
+      IntStream.range(0, rows.versions()).mapToObj(rows::restate).forEach(this::learnFrom);
+    }
+  }
+
+  private void learnFrom(RowChange row) {
+    if (row == null || row.cells() == null || RowCells.hasBad(row.cells())) {
+      return;
+    }
+    String earlier = problem;
+    hasSeenRow = true;
+    hasSeenNoKey |= Arrays.equals(row.recordKey(), keyOf(row.cells()));
+    for (int column : table.keyColumns()) {
+      hasSeenOtherKey =
+          hasSeenOtherKey
+              || !Objects.equals(
+                  judge(column, reader.inKey(row.recordKey(), column)),
+                  RowCells.cell(row.cells(), 0, column));
+    }
+    problem = earlier;
   }
 
   /**
@@ -169,78 +178,6 @@ public final class RowParser {
   /** Why the last row has a bad cell, or null if it has none. */
   public String problem() {
     return problem;
-  }
-
-  /** False if the value says that its row is deleted, as Debezium's may. */
-  private boolean readJson(byte[] value, Object[] found) {
-    JsonNode row = unwrapped(json(value));
-    if (!row.isObject()) {
-      problem = "the value is not a JSON object";
-      return true;
-    }
-    boolean isKept = !row.path("__deleted").asBoolean();
-    if (row.path("op").isTextual() && (row.has("after") || row.has("before"))) {
-      isKept = row.hasNonNull("after");
-      row = isRead("after") ? row : row.path(isKept ? "after" : "before");
-    }
-    for (int column = 0; column < found.length; column++) {
-      found[column] = at(row, columns.get(column).path());
-    }
-    return isKept;
-  }
-
-  /** Kafka Connect puts a schema beside each value unless it is told not to. */
-  private JsonNode unwrapped(JsonNode node) {
-    return node.has("schema") && node.has("payload") && !isRead("payload")
-        ? node.get("payload")
-        : node;
-  }
-
-  private boolean isRead(String member) {
-    return columns.stream().anyMatch(column -> column.path().get(0).equals(member));
-  }
-
-  private static JsonNode json(byte[] bytes) {
-    int start = bytes.length > FRAME_BYTES && bytes[0] == 0 ? FRAME_BYTES : 0;
-    try {
-      return JSON.readTree(bytes, start, bytes.length - start);
-    } catch (IOException | NumberFormatException illFormed) {
-      return MissingNode.getInstance();
-    }
-  }
-
-  /** A column that the value lacks is a member of the record's key, or else all of that. */
-  private Object inKey(byte[] key, int column) {
-    boolean isSerialized = key.length > 0 && (key[0] == '{' || key[0] == '"' || key[0] == 0);
-    JsonNode node = isSerialized ? unwrapped(json(key)) : MissingNode.getInstance();
-    if (node.isObject()) {
-      List<String> path = columns.get(column).path();
-      return at(node, path.subList(path.size() - 1, path.size()));
-    }
-    String text = new String(key, UTF_8);
-    if (node.isMissingNode()
-        && (isSerialized || text.chars().anyMatch(c -> c < ' ' || c == REPLACEMENT_CHARACTER))) {
-      return new RecordReader.Unusable("a record key that is neither text nor JSON");
-    }
-    if (table.keyColumns().size() > 1) {
-      return null;
-    }
-    return isSerialized ? at(node, List.of()) : text;
-  }
-
-  /** As {@link FieldValues#set} takes it. */
-  private static Object at(JsonNode top, List<String> path) {
-    JsonNode node = top;
-    for (String name : path) {
-      node = node.isArray() ? node.path(FieldPaths.indexIn(name)) : node.path(name);
-    }
-    return switch (node.getNodeType()) {
-      case MISSING, NULL -> null;
-      case STRING -> node.textValue();
-      case BOOLEAN -> node.booleanValue();
-      case NUMBER -> node.decimalValue();
-      default -> node;
-    };
   }
 
   private Object judge(int column, Object member) {

@@ -40,6 +40,14 @@ class FollowedTableTest {
             GROUP BY TUMBLE(INTERVAL '10' SECOND), owner
       """;
 
+  private static final String IN_AFTER =
+      JOB.replaceAll("(id|owner|budget): \\{", "$1: {path: after.$1, ");
+  private static final String AVRO_COLUMNS =
+      "{'name':'id','type':['null','string']},{'name':'owner','type':'string'},"
+          + "{'name':'budget','type':'long'}";
+  private static final String PROTO_COLUMNS =
+      "optional string id = 1; string owner = 2; int64 budget = 3;";
+
   private final Job job = JobFile.parse(JOB);
   private final FollowedTable table = FollowedTable.of(job).get(0);
   private final RowParser parser = new RowParser(table);
@@ -196,6 +204,96 @@ class FollowedTableTest {
     assertThat(ownerOf("7", 0)).isEqualTo("ann");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"json", "avro", "protobuf"})
+  void aNullJoinColumnIsNotTakenFromTheKey(String format) {
+    String optional = JOB.replace("id: {type: text}", "id: {type: text, optional: true}");
+    String settings =
+        switch (format) {
+          case "avro" -> avro(AVRO_COLUMNS);
+          case "protobuf" -> protobuf("message C { " + PROTO_COLUMNS + " }");
+          default -> "";
+        };
+    byte[] value =
+        switch (format) {
+          case "avro" -> new byte[] {0, 2, 'z', 2};
+          case "protobuf" -> new byte[] {0x12, 1, 'z'};
+          default -> bytes("{'id':null,'owner':'z'}");
+        };
+    put("1", "{'id':7,'owner':'ann'}", 0);
+    put(parserOf(optional, settings), bytes("7"), value, 0);
+
+    assertThat(ownerOf("7", 0)).isEqualTo("ann");
+    assertThat(rows.badRows()).isZero();
+  }
+
+  @Test
+  void anAvroValueMaySayThatItsRowIsDeleted() {
+    RowParser avro = parserOf(JOB, avro(AVRO_COLUMNS + ",{'name':'__deleted','type':'string'}"));
+    put(avro, bytes("k"), bytes("\2\0027\6ann\2\12false"), 0);
+    put(avro, bytes("k"), bytes("\2\0027\6ann\2\10true"), 10);
+
+    assertThat(List.of(ownerOf("7", 0), ownerOf("7", 10))).containsExactly("ann", "no row");
+  }
+
+  @Test
+  void debeziumsAvroDeleteRemovesItsOwnRowAndNoOther() {
+    String envelope =
+        ("{'name':'before','type':['null',{'type':'record','name':'V','fields':[%s]}]},"
+                + "{'name':'after','type':['null','V']},{'name':'op','type':'string'}")
+            .formatted(AVRO_COLUMNS);
+    RowParser avro = parserOf(IN_AFTER, avro(envelope));
+    byte[] key = {0, 0, 0, 0, 1, 2 * 25};
+    put("other", "{'id':2,'owner':'ann'}", 0);
+    put(avro, key, new byte[] {0, 2, 2, 4, '2', '5', 2, 'z', 2, 2, 'c'}, 0);
+    put(avro, key, new byte[] {2, 2, 4, '2', '5', 2, 'z', 2, 0, 2, 'd'}, 10);
+
+    assertThat(List.of(ownerOf("25", 0), ownerOf("25", 10), ownerOf("2", 10)))
+        .containsExactly("z", "no row", "ann");
+  }
+
+  @Test
+  void debeziumsProtobufDeleteNeedsNoKey() {
+    String envelope =
+        "message C { message V { %s } V before = 1; V after = 2; string op = 3; }"
+            .formatted(PROTO_COLUMNS);
+    RowParser protobuf = parserOf(IN_AFTER, protobuf(envelope));
+    put(protobuf, null, new byte[] {0x12, 6, 0xA, 1, '7', 0x12, 1, 'z', 0x1A, 1, 'c'}, 0);
+    put(protobuf, null, new byte[] {0xA, 6, 0xA, 1, '7', 0x12, 1, 'z', 0x1A, 1, 'd'}, 10);
+
+    assertThat(List.of(ownerOf("7", 0), ownerOf("7", 10))).containsExactly("z", "no row");
+  }
+
+  @Test
+  void aBinaryKeyIsNotReadAsTheDigitsThatItsBytesSpell() {
+    put(parser, new byte[] {0, 0, 0, 0, 0, '1', '2', '3'}, bytes("{'owner':'ann'}"), 0);
+
+    assertThat(ownerOf("123", 0)).isEqualTo("invalid");
+  }
+
+  @Test
+  void oneKeyThatHappensToEqualItsJoinColumnDoesNotShowThatKeysNameRows() {
+    put("1", "{'id':9,'owner':'ann'}", 0);
+    put("6", "{'id':6,'owner':'bob'}", 0);
+    put("9", "junk", 0);
+
+    assertThat(List.of(ownerOf("9", 0), ownerOf("8", 0))).containsExactly("ann", "invalid");
+  }
+
+  private static String avro(String fields) {
+    String schema = "{'type':'record','name':'C','fields':[" + fields + "]}";
+    return "format: avro\n    schema: '" + schema.replace('\'', '"') + "'";
+  }
+
+  private static String protobuf(String message) {
+    return "format: protobuf\n    schema: 'syntax = \"proto3\"; " + message + "'";
+  }
+
+  private static RowParser parserOf(String job, String settings) {
+    String text = job.replace("topic: campaigns", "topic: campaigns\n    " + settings);
+    return new RowParser(FollowedTable.of(JobFile.parse(text)).get(0));
+  }
+
   @Test
   void ofTwoRecordsWithOneJoinKeyTheLaterHoldsWhileItLasts() {
     put("first", "{'id':7,'owner':'ann'}", 0);
@@ -272,6 +370,10 @@ class FollowedTableTest {
 
   private void put(String key, String value, long fromMs) {
     rows.apply(List.of(change(key, value, fromMs)));
+  }
+
+  private void put(RowParser by, byte[] key, byte[] value, long fromMs) {
+    rows.apply(List.of(by.parse(key, value, fromMs, rows::rowOf)));
   }
 
   private RowChange change(String key, String value, long fromMs) {

@@ -1,0 +1,197 @@
+package dev.weir.query.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
+import dev.weir.query.binary.RecordReader;
+import dev.weir.query.binary.RecordReaderFactory;
+import dev.weir.query.format.FieldPaths;
+import dev.weir.query.format.FieldValues;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Finds a table's columns in a record, inside the wrappings of Kafka Connect and Debezium. Members
+ * are as {@link FieldValues#set} takes them. One thread owns an instance.
+ */
+final class RowValueReader {
+
+  private static final int FRAME_BYTES = 5;
+  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+  private static final String AFTER = "after";
+  private static final String BEFORE = "before";
+  private static final String DELETED = "__deleted";
+  private static final String OPERATION = "op";
+  private static final List<String> SIGNS = List.of(DELETED, OPERATION, AFTER);
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private final FollowedTable table;
+  private final List<Field> columns;
+
+  /** The columns, then the same in a Debezium delete, and then the signs of a deletion. */
+  private final List<Field> members = new ArrayList<>();
+
+  /** Null for JSON. */
+  private final RecordReader binary;
+
+  // The last value.
+  private final Object[] found;
+  private Predicate<List<String>> hasPath;
+  private boolean isDeletion;
+
+  RowValueReader(FollowedTable table) {
+    this.table = table;
+    columns = table.columns();
+    members.addAll(columns);
+    columns.forEach(column -> members.add(inBefore(column)));
+    SIGNS.forEach(name -> members.add(Field.text(name)));
+    found = new Object[members.size()];
+    binary =
+        table.encoding().kind() == Encoding.Kind.JSON
+            ? null
+            : RecordReaderFactory.of(table.encoding(), members, columns.size());
+  }
+
+  private static Field inBefore(Field column) {
+    List<String> path = new ArrayList<>(column.path());
+    path.set(0, path.get(0).equals(AFTER) ? BEFORE : path.get(0));
+    return column.at(path);
+  }
+
+  /** Reads a value, and says why it is ill formed, or else gives null. */
+  String read(byte[] value) {
+    Arrays.fill(found, null);
+    isDeletion = false;
+    return binary == null ? readJson(value) : readBinary(value);
+  }
+
+  /** Whether the last value says that its row is deleted. */
+  boolean isDeletion() {
+    return isDeletion;
+  }
+
+  Object member(int column) {
+    return found[column] == null && isDeletion ? found[columns.size() + column] : found[column];
+  }
+
+  /** Whether the last value, or its schema, has no such member. One that is null is there. */
+  boolean lacks(int column) {
+    return member(column) == null && !hasPath.test(columns.get(column).path());
+  }
+
+  private String readBinary(byte[] value) {
+    byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
+    String problem = binary.read(padded, 0, value.length, found);
+    hasPath = binary::declares;
+    boolean lacksAfter =
+        sign(OPERATION) instanceof String && sign(AFTER) == null && hasPath.test(List.of(AFTER));
+    isDeletion = problem == null && (lacksAfter || String.valueOf(sign(DELETED)).equals("true"));
+    return problem;
+  }
+
+  private Object sign(String name) {
+    return found[2 * columns.size() + SIGNS.indexOf(name)];
+  }
+
+  private String readJson(byte[] value) {
+    JsonNode top = unwrapped(json(value));
+    if (!top.isObject()) {
+      return "the value is not a JSON object";
+    }
+    boolean isChange = top.path(OPERATION).isTextual() && (top.has(AFTER) || top.has(BEFORE));
+    isDeletion = isChange ? !top.hasNonNull(AFTER) : top.path(DELETED).asBoolean();
+    JsonNode row = isChange && !isRead(AFTER) ? top.path(isDeletion ? BEFORE : AFTER) : top;
+    for (int member = 0; member < (isDeletion ? 2 : 1) * columns.size(); member++) {
+      found[member] = valueOf(at(row, members.get(member).path()));
+    }
+    hasPath = path -> !at(row, path).isMissingNode();
+    return null;
+  }
+
+  /** Kafka Connect puts a schema beside each value unless it is told not to. */
+  private JsonNode unwrapped(JsonNode node) {
+    return node.has("schema") && node.has("payload") && !isRead("payload")
+        ? node.get("payload")
+        : node;
+  }
+
+  private boolean isRead(String member) {
+    return columns.stream().anyMatch(column -> column.path().get(0).equals(member));
+  }
+
+  private static JsonNode json(byte[] bytes) {
+    int start = isFramed(bytes) ? FRAME_BYTES : 0;
+    try {
+      return JSON.readTree(bytes, start, bytes.length - start);
+    } catch (IOException | NumberFormatException illFormed) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  private static boolean isFramed(byte[] bytes) {
+    return bytes.length > FRAME_BYTES && bytes[0] == 0;
+  }
+
+  /** A column that the value lacks is a member of the record's key, or else all of that. */
+  Object inKey(byte[] key, int column) {
+    boolean isSerialized = key.length > 0 && (key[0] == '{' || key[0] == '"' || key[0] == 0);
+    JsonNode node = isSerialized ? unwrapped(json(key)) : MissingNode.getInstance();
+    if (node.isObject()) {
+      List<String> path = columns.get(column).path();
+      return valueOf(node.path(path.get(path.size() - 1)));
+    }
+    String text = new String(key, UTF_8);
+    if (isSerialized
+        ? node.isMissingNode() || (node.isNumber() && mayBeBinaryNumber(key))
+        : text.chars().anyMatch(c -> c < ' ' || c == REPLACEMENT_CHARACTER)) {
+      return new RecordReader.Unusable("a record key that is neither text nor JSON");
+    }
+    if (table.keyColumns().size() > 1) {
+      return null;
+    }
+    return isSerialized ? valueOf(node) : text;
+  }
+
+  /** Avro's 25 is the digit 2, and a small long of eight bytes looks like a frame of schema 0. */
+  private boolean mayBeBinaryNumber(byte[] key) {
+    return isFramed(key) && (binary != null || ByteBuffer.wrap(key).getInt(1) == 0);
+  }
+
+  /** All that is inside a null is null. */
+  private static JsonNode at(JsonNode top, List<String> path) {
+    JsonNode node = top;
+    for (String name : path) {
+      if (!node.isNull()) {
+        node = node.isArray() ? node.path(FieldPaths.indexIn(name)) : node.path(name);
+      }
+    }
+    return node;
+  }
+
+  private static Object valueOf(JsonNode node) {
+    return switch (node.getNodeType()) {
+      case MISSING, NULL -> null;
+      case STRING -> node.textValue();
+      case BOOLEAN -> node.booleanValue();
+      case NUMBER -> node.decimalValue();
+      default -> node;
+    };
+  }
+}
