@@ -4,15 +4,18 @@ import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Changes to some rows, gathered for one step and not yet applied. */
 final class ChangeBatch {
   private final TableRows rows;
   private final List<RowChange> changes = new ArrayList<>();
   private final Map<ByteBuffer, Integer> placeByKey = new HashMap<>();
+  private final Map<ByteBuffer, ByteBuffer> lastKeyByJoinKey = new HashMap<>();
   private int bytesLeft;
 
   ChangeBatch(TableRows rows, int mostBytes) {
@@ -31,16 +34,48 @@ final class ChangeBatch {
     return place == null ? rows.rowOf(recordKey) : changes.get(place).cells();
   }
 
-  void add(RowChange change) {
-    bytesLeft -= change.bytes();
+  /** False if it changes nothing, and so is left out. */
+  boolean add(RowChange change) {
     ByteBuffer key = ByteBuffer.wrap(change.recordKey());
+    byte[] before = rowOf(change.recordKey());
     Integer place = placeByKey.get(key);
-    if (place != null && changes.get(place).fromMs() == change.fromMs()) {
+    if (claimsFromRival(key, change)) {
+      if (before != null) { // An equal value alone would leave the row behind its rival.
+        append(key, new RowChange(change.recordKey(), null, change.fromMs()));
+      }
+      append(key, change);
+    } else if (Arrays.equals(before, change.cells())) {
+      return false;
+    } else if (place != null && changes.get(place).fromMs() == change.fromMs()) {
+      bytesLeft -= change.bytes();
       changes.set(place, change);
     } else {
-      placeByKey.put(key, changes.size());
-      changes.add(change);
+      append(key, change);
     }
+    return true;
+  }
+
+  /** For a change that no record makes, and that should not displace a rival for nothing. */
+  void addIfDifferent(RowChange change) {
+    if (!Arrays.equals(rowOf(change.recordKey()), change.cells())) {
+      add(change);
+    }
+  }
+
+  /** Notes that a change takes its join key, and says whether another row may have held that. */
+  private boolean claimsFromRival(ByteBuffer key, RowChange change) {
+    Optional<ByteBuffer> joinKey = Optional.ofNullable(change.cells()).flatMap(rows::findableKeyOf);
+    if (joinKey.isEmpty()) {
+      return false;
+    }
+    ByteBuffer last = lastKeyByJoinKey.put(joinKey.get(), key);
+    return last == null ? rows.hasRival(change.recordKey(), change.cells()) : !last.equals(key);
+  }
+
+  private void append(ByteBuffer key, RowChange change) {
+    bytesLeft -= change.bytes();
+    placeByKey.put(key, changes.size());
+    changes.add(change);
   }
 
   boolean hasRoom() {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
-import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.util.BitSet;
 
@@ -24,13 +23,18 @@ final class LostRecords {
 
   private static final String OWN_KEY = "\0weir: lost records";
 
+  /** It is plain text, since operators end that doubt with a tombstone of this key. */
+  static final String TRIMMED_ROWS_KEY = "weir-lost-rows";
+
   private final RowParser parser;
   private final SourceReach before;
   private final BitSet partitionsWithGaps = new BitSet();
   private final GroupDictionary unknownRows = new GroupDictionary();
   private boolean isEveryRow;
-  private boolean isWithdrawing;
-  private int toWithdraw;
+
+  /** Null unless rows are yet to be withdrawn. */
+  private RowCursor toWithdraw;
+
   private int stated;
 
   LostRecords(RowParser parser, SourceReach before) {
@@ -48,10 +52,9 @@ final class LostRecords {
   }
 
   /** Takes the loss of a topic's last records, of which no offsets tell and none was displaced. */
-  void addWholeTopic(TableRows rows) {
+  void addWholeTopic() {
     isEveryRow = true;
-    isWithdrawing = true;
-    toWithdraw = rows.versions();
+    toWithdraw = new RowCursor();
   }
 
   /** Takes a record that is copied, and its key's row before it, or null. */
@@ -74,7 +77,20 @@ final class LostRecords {
   }
 
   boolean hasRowsToWithdraw() {
-    return isWithdrawing;
+    return toWithdraw != null;
+  }
+
+  static boolean hasWithdrawn(ChangeBatch batch) {
+    return batch.rowOf(OWN_KEY.getBytes(UTF_8)) != null;
+  }
+
+  /** Ends the doubt about the rows that a withdrawn table lacks. */
+  static void endWithdrawal(long fromMs, ChangeBatch batch) {
+    batch.add(new RowChange(OWN_KEY.getBytes(UTF_8), null, fromMs));
+  }
+
+  void addEveryRow() {
+    isEveryRow = true;
   }
 
   /**
@@ -82,14 +98,10 @@ final class LostRecords {
    * they are written again or swept away.
    */
   void withdraw(long fromMs, ChangeBatch batch) {
-    while (toWithdraw > 0 && batch.hasRoom()) {
-      RowChange row = batch.rows().restate(--toWithdraw);
-      if (row != null) {
-        byte[] key = row.recordKey();
-        batch.add(new RowChange(key, parser.lost(key, row.cells()), fromMs));
-      }
+    if (toWithdraw.visit(
+        batch.rows(), batch, row -> batch.addIfDifferent(parser.lost(row, fromMs)))) {
+      toWithdraw = null;
     }
-    isWithdrawing = toWithdraw > 0;
     batch.add(new RowChange(OWN_KEY.getBytes(UTF_8), parser.lostOfAnyJoinKey(), fromMs));
   }
 

@@ -58,7 +58,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
               topic -> new TopicEndsProbe(context.kafka(), topic),
               context.clock()::nowMs,
               () -> spareBytes());
-      keeper = new TableKeeper(host, table, () -> schedule);
+      keeper = new TableKeeper(host, table, () -> schedule, forerunnersOf(table));
       thread = context.start("table", keeper);
       gauge(Metric.TABLE_ROWS, () -> latest().rows());
       gauge(Metric.TABLE_BAD_ROWS, () -> latest().badRows());
@@ -149,6 +149,16 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
           var schedule = new SettlingSchedule(lengths.get(id));
           kept.computeIfAbsent(id, any -> new Kept(table, schedule)).schedule = schedule;
         });
+  }
+
+  /** The other tables that have followed a table's topic, from the latest version's. */
+  private List<FollowedTable> forerunnersOf(FollowedTable table) {
+    List<FollowedTable> all = new ArrayList<>();
+    seen.versions().forEach(version -> all.addAll(0, FollowedTable.of(seen.outline(version))));
+    return all.stream()
+        .filter(other -> other.topic().equals(table.topic()) && !idOf(other).equals(idOf(table)))
+        .distinct()
+        .toList();
   }
 
   public List<InputFindings.Table> findings() {

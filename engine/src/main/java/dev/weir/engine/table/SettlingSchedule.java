@@ -22,6 +22,15 @@ record SettlingSchedule(List<Long> paneLengthsMs) {
     return Math.max(LEAST_LEAD_MS, Math.min(MOST_LEAD_MS, shortestMs * 9 / 10));
   }
 
+  /** The earliest time that no pane's start parts from a given one. Changes from both are alike. */
+  long earliestLike(long timeMs) {
+    long earliestMs = Long.MIN_VALUE;
+    for (long lengthMs : paneLengthsMs) {
+      earliestMs = Math.max(earliestMs, WindowArithmetic.floor(timeMs - 1, lengthMs) + 1);
+    }
+    return earliestMs;
+  }
+
   /** The first time after one at which a pane starts, or a step is due in any case. */
   long nextAfter(long settledMs) {
     return paneLengthsMs.stream()

@@ -7,16 +7,11 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
-import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableHistory;
-import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,35 +24,22 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  */
 final class StepWriter implements AutoCloseable {
 
-  /** Of changes, and of rows that are stated again. A step fits in Kafka's usual megabyte. */
-  private static final int PART_BYTES = 350_000;
-
-  private static final long LONGEST_CHAPTER_MS = Duration.ofDays(1).toMillis();
-
-  /** Readers are done with the chapter before by then, and nodes may forget it. */
-  private static final long SHORTEST_CHAPTER_MS = 20_000;
-
-  private static final int NOT_RESTATING = -1;
-
   private final KafkaSettings kafka;
   private final FollowedTable table;
   private final TableHistory history;
   private final TableCopier copier;
   private final Producer<byte[], byte[]> producer;
-  private int restated = NOT_RESTATING;
-  private int toRestate;
+  private final StepComposer composer;
   private boolean hasMarked;
 
-  StepWriter(
-      KafkaSettings kafka,
-      TopicEndsProbe probe,
-      FollowedTable table,
-      TableHistory history,
-      long nowMs) {
-    this.kafka = kafka;
+  StepWriter(TableKeeper.Host host, FollowedTable table, TableHistory history, TableCopier copier) {
+    kafka = host.kafka();
     this.table = table;
     this.history = history;
-    copier = new TableCopier(kafka, probe, table, history.source(), nowMs);
+    this.copier = copier;
+    composer =
+        new StepComposer(
+            history, copier, StepComposer.Sizes.USUAL, this::isMarked, host.spareBytes());
     producer =
         kafka.producer(
             Map.of(
@@ -92,27 +74,7 @@ final class StepWriter implements AutoCloseable {
       var record = new ProducerRecord<byte[], byte[]>(jobTopic(), 0, null, mark());
       var unused = producer.send(record);
     }
-    TableStep step =
-        history.chapter().isWhole() ? later(schedule, nowMs) : ofFirst(schedule, nowMs);
-    boolean saysSomething =
-        !step.changes().isEmpty()
-            || restated != NOT_RESTATING
-            || step.completesFromMs() != TableStep.NEVER
-            || (history.chapter().isWhole()
-                && step.settledMs() >= schedule.nextAfter(history.settledMs()));
-    return saysSomething ? OptionalLong.of(send(step)) : OptionalLong.empty();
-  }
-
-  /** The rows that the topic has when it is first read hold for all earlier panes too. */
-  private TableStep ofFirst(SettlingSchedule schedule, long nowMs) {
-    List<RowChange> changes = copier.next(history.rows(), 0, 0, 2 * PART_BYTES, nowMs);
-    long freshMs = copier.reach().freshMs();
-    long fromMs = TableStep.NEVER;
-    if (freshMs > 0) {
-      fromMs = isMarked() ? freshMs : Long.MIN_VALUE;
-    }
-    boolean begins = history.lastOffset() == TableStep.NO_OFFSET;
-    return step(begins, fromMs, freshMs + schedule.leadMs(), changes);
+    return composer.next(schedule, nowMs).stream().mapToLong(this::send).findAny();
   }
 
   /**
@@ -136,53 +98,6 @@ final class StepWriter implements AutoCloseable {
 
   private byte[] mark() {
     return "{\"table_copied\":\"%s\"}".formatted(table.id()).getBytes(UTF_8);
-  }
-
-  private TableStep later(SettlingSchedule schedule, long nowMs) {
-    TableRows rows = history.rows();
-    boolean begins = restated == NOT_RESTATING && isChapterDue(nowMs);
-    if (begins) {
-      restated = 0;
-      toRestate = rows.versions();
-    }
-    List<RowChange> changes = restate(rows);
-    changes.addAll(copier.next(rows, history.settledMs() + 1, nowMs, PART_BYTES, nowMs));
-    // Never on rows that may be stale, since answers from those would pass for exact.
-    long settledMs = Math.max(history.settledMs(), copier.reach().freshMs() + schedule.leadMs());
-    // Only the last version of each row is stated again, so none may hold from after the chapter.
-    boolean completes = restated == toRestate && settledMs >= nowMs;
-    restated = completes ? NOT_RESTATING : restated;
-    return step(begins, completes ? settledMs + 1 : TableStep.NEVER, settledMs, changes);
-  }
-
-  private boolean isChapterDue(long nowMs) {
-    long ageMs = nowMs - history.wholeSinceMs();
-    return nowMs <= history.settledMs()
-        && (ageMs > LONGEST_CHAPTER_MS
-            || (ageMs > SHORTEST_CHAPTER_MS && history.hasOutgrownChapter()));
-  }
-
-  private List<RowChange> restate(TableRows rows) {
-    List<RowChange> again = new ArrayList<>();
-    for (int bytes = 0; restated != NOT_RESTATING && restated < toRestate && bytes < PART_BYTES; ) {
-      RowChange row = rows.restate(restated++);
-      if (row != null) {
-        again.add(row);
-        bytes += row.bytes();
-      }
-    }
-    return again;
-  }
-
-  private TableStep step(boolean begins, long fromMs, long settledMs, List<RowChange> changes) {
-    return new TableStep(
-        history.lastOffset(),
-        history.chapter(),
-        begins,
-        fromMs,
-        settledMs,
-        copier.reach(),
-        changes);
   }
 
   private long send(TableStep step) {

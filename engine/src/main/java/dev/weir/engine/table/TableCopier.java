@@ -1,7 +1,5 @@
 package dev.weir.engine.table;
 
-import dev.weir.core.aggregate.GroupDictionary;
-import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.TopicEnds;
 import dev.weir.kafka.probe.TopicEndsProbe;
@@ -12,23 +10,19 @@ import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +32,6 @@ import org.slf4j.LoggerFactory;
  * explain a gap in the offsets. Each batch of changes must be applied before the next is asked for.
  * One thread owns an instance.
  *
- * <p>A <i>sweep</i> reads the whole topic, and deletes the rows whose keys it has not met. It is
- * needed when tombstones may have been missed: after a long absence, since compaction removes them,
- * and when the topic has been made again.
- *
  * <p>Where records were {@linkplain LostRecords lost} before they were copied, the rows that they
  * may have changed are unknown for a time, and no pane is settled until all of those are found.
  */
@@ -49,7 +39,6 @@ final class TableCopier implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(TableCopier.class);
   private static final long LOOK_EVERY_MS = 100;
-  private static final Duration LOOK_PATIENCE = Duration.ofSeconds(6);
 
   /** Kafka's cleaner needs two passes, 15 s apart, to remove a tombstone. */
   private static final long SWEEP_AFTER_MS = 15_000;
@@ -57,18 +46,16 @@ final class TableCopier implements AutoCloseable {
   /** A topic that goes within this time of being read to its end is taken to have been whole. */
   private static final long WATCHED_WITHIN_MS = 15_000;
 
-  /** A topic that was made again is taken to be filled after a pause this long, or in any case. */
-  private static final long REFILL_PAUSE_MS = 5000;
-
-  private static final long LONGEST_REFILL_MS = 60_000;
+  /** So many records in a row are not all those of one producer whose clock is ahead. */
+  private static final int ORDERLY_RECORDS = 64;
 
   private record Look(long askedMs, List<Long> copied, CompletableFuture<TopicEnds> ends) {}
 
-  private final KafkaSettings kafka;
-  private final TopicEndsProbe probe;
+  private final TableTopic topic;
+  private final LongUnaryOperator rounding;
   private final FollowedTable table;
   private final RowParser parser;
-  private TimeOrderedRecords records;
+  private TableTopic.Records records;
   private List<Long> heardEnds = List.of();
   private List<Node> leaders = List.of();
   private String topicId;
@@ -105,13 +92,24 @@ final class TableCopier implements AutoCloseable {
   /** The record that displaced a lost one may be beyond this look's ends. */
   private Look beforeLoss;
 
-  // The sweep, if there is one.
-  private GroupDictionary met;
-  private int swept;
-  private boolean awaitsRefill;
+  /** Null unless its rows are yet to be stated. */
+  private Inheritance inheritance;
+
+  /** Null unless one is under way. */
+  private Sweep sweep;
+
   private boolean hasSwept;
-  private long firstRecordMs;
-  private long lastRecordMs;
+
+  /** Whether records that nobody had copied were trimmed away, since it was last fresh. */
+  private boolean hasLostToTrimming;
+
+  // How many of the last records were each as late as any before, and the latest of their times.
+  private int inOrder;
+  private long lastChangeMs;
+
+  // Whether it has been asked to date no more changes, and until when all rows are then unknown.
+  private boolean stopsDating;
+  private long undatedUntilMs;
 
   // The batch in hand.
   private ChangeBatch batch;
@@ -125,30 +123,67 @@ final class TableCopier implements AutoCloseable {
       FollowedTable table,
       SourceReach from,
       long nowMs) {
-    this.kafka = kafka;
-    this.probe = probe;
+    this(
+        new KafkaTableTopic(kafka, probe, table.topic()),
+        table,
+        from,
+        Optional.empty(),
+        ms -> ms,
+        nowMs);
+  }
+
+  /**
+   * Takes over a topic, and closes it.
+   *
+   * @param rounding gives one time to changes that no pane can tell apart, so that they share
+   *     memory
+   */
+  TableCopier(
+      TableTopic topic,
+      FollowedTable table,
+      SourceReach reached,
+      Optional<Inheritance> inherited,
+      LongUnaryOperator rounding,
+      long nowMs) {
+    this.topic = topic;
     this.table = table;
+    this.rounding = rounding;
     parser = new RowParser(table);
     parser.consult(() -> batch.rows());
+    inheritance = inherited.orElse(null);
+    SourceReach from = inherited.map(Inheritance::reach).orElse(reached);
     topicId = from.topicId();
     freshMs = from.freshMs();
     offsets = from.offsets().stream().mapToLong(Long::longValue).toArray();
     isAbsent = from.isAbsent();
     watchedMs = topicId.isEmpty() ? nowMs : 0;
-    if (from.sweeps() || (freshMs > 0 && nowMs - freshMs > SWEEP_AFTER_MS)) {
-      beginSweep(from.sweeps());
+    if (from.sweeps() || from.rereads()) {
+      begin(new Sweep(from.sweeps(), from.rereads()));
     }
   }
 
   /** Where the changes so far reach. It stays before a loss until all its effects are stated. */
   SourceReach reach() {
-    if (lost != null) {
+    if (inheritance != null) {
+      return SourceReach.NOTHING;
+    } else if (lost != null) {
       return lost.before();
     }
     // Any other sweep ends before the copy is fresh, so another copier would begin it unasked.
-    boolean sweeps = met != null && awaitsRefill;
-    boolean isStillEmpty = sweeps && firstRecordMs == 0;
-    return new SourceReach(topicId, copied(), freshMs, sweeps, isAbsent || isStillEmpty);
+    boolean sweeps = sweep != null && sweep.isOfNewTopic();
+    boolean rereads = sweep != null && sweep.rereads();
+    boolean isStillEmpty = sweeps && !sweep.hasMetRecord();
+    return new SourceReach(topicId, copied(), freshMs, sweeps, isAbsent || isStillEmpty, rereads);
+  }
+
+  /** Whether nothing suggests that a later change will hold from before those so far. */
+  boolean readsInTimeOrder() {
+    return lost == null && sweep == null && inOrder >= ORDERLY_RECORDS;
+  }
+
+  /** Makes every row unknown until now, so that each key's changes so far take one row's memory. */
+  void stopDatingChanges() {
+    stopsDating = true;
   }
 
   private List<Long> copied() {
@@ -184,7 +219,11 @@ final class TableCopier implements AutoCloseable {
     this.earliestMs = earliestMs;
     this.latestMs = latestMs;
     try {
-      if (lost != null && lost.isBeingStated()) {
+      if (inheritance != null) {
+        inheritance = inheritance.state(parser, batch) ? null : inheritance;
+      } else if (stopsDating && undatedUntilMs < earliestMs) {
+        doubtEveryRow();
+      } else if (lost != null && lost.isBeingStated()) {
         conclude();
       } else {
         lookAtEnds(nowMs);
@@ -195,6 +234,17 @@ final class TableCopier implements AutoCloseable {
       closeConsumer();
     }
     return batch.changes();
+  }
+
+  private void doubtEveryRow() {
+    LOG.warn(
+        "The changes that table {} has missed do not fit in this node's heap. Events that joined it"
+            + " meanwhile are invalid",
+        table.name());
+    var undated = new LostRecords(parser, reach());
+    undated.addEveryRow();
+    undated.state(earliestMs, latestMs, batch);
+    undatedUntilMs = Math.max(earliestMs, latestMs);
   }
 
   private void copy(int mostRecords, long nowMs) {
@@ -209,23 +259,45 @@ final class TableCopier implements AutoCloseable {
       }
       IntStream.range(0, positions.length).forEach(p -> skipTo(p, records.position(p)));
     }
+    if (batch.rowOf(parser.namelessKey()) != null && parser.rowsHaveKeys()) {
+      batch.add(new RowChange(parser.namelessKey(), null, earliestMs)); // It is junk, and no row.
+    }
     if (isAbsent) {
       conclude();
     } else if (hasReachedEnds() && needsSweep(nowMs)) {
-      beginSweep(false);
-    } else if (hasReachedEnds() && sweep(nowMs)) {
-      if (lost != null && outlastsTombstones(nowMs - freshMs)) {
+      begin(new Sweep(/* isOfNewTopic= */ false, /* rereads= */ false));
+    } else if (hasReachedEnds() && (sweep == null || endSweep(nowMs))) {
+      if (mayHaveMissedTombstone(nowMs)) {
         lost.addAnyRow();
+      }
+      if (hasLostToTrimming) {
+        doubtAbsentRows();
       }
       conclude();
     }
+  }
+
+  /** Nothing takes the place of a trimmed record, so its row may be lacking from now on. */
+  private void doubtAbsentRows() {
+    byte[] key = LostRecords.TRIMMED_ROWS_KEY.getBytes(StandardCharsets.UTF_8);
+    batch.add(new RowChange(key, parser.lostOfAnyJoinKey(), earliestMs));
+    LOG.warn(
+        "Records of topic {} expired unread, so events that find no row in table {} are invalid."
+            + " Write its rows again, and then a tombstone with the key {}",
+        table.topic(),
+        table.name(),
+        LostRecords.TRIMMED_ROWS_KEY);
   }
 
   private boolean needsSweep(long nowMs) {
     return !hasSwept
         && (freshMs == 0
             ? hasMetGap && outlastsTombstones(nowMs - watchedMs)
-            : lost != null && nowMs - freshMs > SWEEP_AFTER_MS);
+            : hasLostToTrimming || (lost != null && nowMs - freshMs > SWEEP_AFTER_MS));
+  }
+
+  private boolean mayHaveMissedTombstone(long nowMs) {
+    return lost != null && (hasLostToTrimming || outlastsTombstones(nowMs - freshMs));
   }
 
   /** States what was lost, and then counts the goal as reached. */
@@ -236,7 +308,9 @@ final class TableCopier implements AutoCloseable {
     if (lost == null && goal != null) {
       freshMs = Math.max(freshMs, goal.askedMs);
       watchedMs = freshMs;
-      hasSwept = met != null;
+      hasSwept = sweep != null;
+      hasLostToTrimming = false;
+      stopsDating = false;
       goal = null;
       failure = null;
     }
@@ -247,7 +321,7 @@ final class TableCopier implements AutoCloseable {
       hasHeard = true;
       hear(nowMs);
     } else if (look == null || (hasHeard && Math.abs(nowMs - look.askedMs) > LOOK_EVERY_MS)) {
-      look = new Look(nowMs, copied(), probe.ask(LOOK_PATIENCE));
+      look = new Look(nowMs, copied(), topic.askForEnds());
       hasHeard = false;
     }
   }
@@ -276,7 +350,10 @@ final class TableCopier implements AutoCloseable {
           table.name());
       loseTopic(nowMs);
       offsets = new long[0];
-      beginSweep(true);
+      begin(new Sweep(/* isOfNewTopic= */ true, /* rereads= */ false));
+    } else if (isAbsent && (lost != null || LostRecords.hasWithdrawn(batch))) {
+      // It never went: brokers had only not heard of it yet.
+      begin(new Sweep(sweep != null && sweep.isOfNewTopic(), /* rereads= */ true));
     }
     isAbsent = false;
     firstEnds = firstEnds.isEmpty() ? ends.offsets() : firstEnds;
@@ -302,27 +379,24 @@ final class TableCopier implements AutoCloseable {
           table.topic(),
           table.name());
       lost = lost == null ? new LostRecords(parser, reach()) : lost;
-      lost.addWholeTopic(batch.rows());
+      lost.addWholeTopic();
     }
   }
 
-  private void beginSweep(boolean ofNewTopic) {
+  private void begin(Sweep next) {
     closeConsumer();
     goal = null;
     held = null;
     hasSwept = true;
     positions = new long[0];
-    met = new GroupDictionary();
-    swept = 0;
-    awaitsRefill = ofNewTopic;
-    firstRecordMs = 0;
+    sweep = next;
   }
 
   private void open(int partitions) {
     closeConsumer();
     offsets = Arrays.copyOf(offsets, Math.max(offsets.length, partitions));
-    positions = Arrays.copyOf(met == null ? offsets : positions, partitions);
-    records = new TimeOrderedRecords(kafka, table.topic(), leaders, positions);
+    positions = Arrays.copyOf(sweep == null ? offsets : positions, partitions);
+    records = topic.open(leaders, positions);
   }
 
   private TopicPartition partition(int number) {
@@ -335,7 +409,7 @@ final class TableCopier implements AutoCloseable {
     if (record == null) {
       return false;
     }
-    if (!parser.hasSchemaOf(record.value(), nowMs - record.timestamp())) {
+    if (needsValue(record) && !parser.hasSchemaOf(record.value(), nowMs - record.timestamp())) {
       failure =
           new KafkaException(
               "the registry does not give the schema of offset %d of %s"
@@ -358,8 +432,7 @@ final class TableCopier implements AutoCloseable {
     if (freshMs == 0 && partition < firstEnds.size()) {
       from = Math.max(from, firstEnds.get(partition));
     }
-    boolean isNew =
-        records.gaps().mayHaveHadRecord(partition, from, offset, heardEnds.get(partition));
+    boolean isNew = records.mayHaveHadRecord(partition, from, offset, heardEnds.get(partition));
     if (isNew || positions[partition] < Math.min(from, offset)) {
       hasMetGap = true;
       beforeLoss = look;
@@ -384,9 +457,7 @@ final class TableCopier implements AutoCloseable {
           partition(partition));
     }
     lost.addGap(partition);
-    if (records.gaps().hasMetDeletion()) {
-      lost.addAnyRow();
-    }
+    hasLostToTrimming |= records.hasMetDeletion();
   }
 
   private void readTo(int partition, long offset) {
@@ -394,44 +465,52 @@ final class TableCopier implements AutoCloseable {
     offsets[partition] = Math.max(offsets[partition], offset);
   }
 
+  private boolean isNew(ConsumerRecord<byte[], byte[]> record) {
+    return record.offset() >= offsets[record.partition()];
+  }
+
+  /** An old record never brings back a row that has been deleted, unless it has no key to tell. */
+  private boolean needsValue(ConsumerRecord<byte[], byte[]> record) {
+    return isNew(record)
+        || record.key() == null
+        || (sweep.rereads() && batch.rowOf(record.key()) != null);
+  }
+
   private void take(ConsumerRecord<byte[], byte[]> record, long nowMs) {
-    long fromMs = Math.max(earliestMs, Math.min(record.timestamp(), latestMs));
-    boolean isNew = record.offset() >= offsets[record.partition()];
     byte[] key = record.key();
-    if (isNew || key == null) {
+    boolean isOldDeletion = false;
+    if (needsValue(record)) {
+      long fromMs = isNew(record) ? date(record) : earliestMs;
       RowChange change = parser.parse(key, record.value(), fromMs, batch::rowOf);
       key = change.recordKey();
-      byte[] before = batch.rowOf(key);
-      if (isNew && !Arrays.equals(change.cells(), before)) {
-        batch.add(change);
-        noteIfBad(record, key);
+      if (isNew(record) && lost != null) {
+        lost.addRecord(record.partition(), key, batch.rowOf(key));
       }
-      if (isNew && lost != null) {
-        lost.addRecord(record.partition(), key, before);
+      if (isNew(record) || (sweep.rereads() && !parser.wasUnreadable())) {
+        // It waits for the sweep's end, since a later record of its key counts only beside a row.
+        isOldDeletion = !isNew(record) && change.cells() == null;
+        if (!isOldDeletion && batch.add(change)) {
+          noteIfBad(record, key);
+        }
       }
     }
-    if (met != null) {
-      met.add(key);
-      firstRecordMs = firstRecordMs == 0 ? nowMs : firstRecordMs;
-      lastRecordMs = nowMs;
+    if (sweep != null) {
+      sweep.meet(key, isOldDeletion, nowMs);
     }
     readTo(record.partition(), record.offset() + 1);
   }
 
-  private boolean outlastsTombstones(long durationMs) {
-    return durationMs > SWEEP_AFTER_MS && durationMs > tombstoneLifeMs();
+  /** The time from which a new record holds. */
+  private long date(ConsumerRecord<byte[], byte[]> record) {
+    long stampMs = rounding.applyAsLong(Math.min(record.timestamp(), latestMs));
+    long fromMs = Math.max(Math.max(earliestMs, undatedUntilMs), stampMs);
+    lastChangeMs = Math.max(fromMs, Math.max(lastChangeMs, batch.rows().lastChangeMs()));
+    inOrder = fromMs < lastChangeMs ? 0 : Math.min(inOrder + 1, ORDERLY_RECORDS);
+    return fromMs;
   }
 
-  /** How long the topic is sure to keep a tombstone. */
-  private long tombstoneLifeMs() {
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, table.topic());
-    var options = new DescribeConfigsOptions().timeoutMs((int) LOOK_PATIENCE.toMillis());
-    try (Admin admin = kafka.admin()) {
-      var configs = KafkaFutures.await(admin.describeConfigs(List.of(topic), options).all());
-      return Long.parseLong(configs.get(topic).get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
-    } catch (AuthorizationException refused) {
-      return 0;
-    }
+  private boolean outlastsTombstones(long durationMs) {
+    return durationMs > SWEEP_AFTER_MS && durationMs > topic.tombstoneLifeMs();
   }
 
   private void noteIfBad(ConsumerRecord<byte[], byte[]> record, byte[] key) {
@@ -452,30 +531,39 @@ final class TableCopier implements AutoCloseable {
   }
 
   private boolean hasReachedEnds() {
-    return goal != null && goal.ends.join().isReachedBy(positions);
+    return goal != null && records != null && goal.ends.join().isReachedBy(positions);
   }
 
-  /** False if it has more rows to delete at once. */
-  private boolean sweep(long nowMs) {
-    boolean isRefilled =
-        firstRecordMs > 0
-            && (nowMs - lastRecordMs > REFILL_PAUSE_MS
-                || nowMs - firstRecordMs > LONGEST_REFILL_MS);
-    if (met == null || (awaitsRefill && !isRefilled)) {
-      return true;
+  /** Deals with the rows that the sweep has not met. False if the batch had no room for all. */
+  private boolean endSweep(long nowMs) {
+    // Nothing says when, in an absence, the old rows that a new topic lacks were to go.
+    boolean wasAway = freshMs > 0 && nowMs - freshMs > WATCHED_WITHIN_MS;
+    if (sweep.awaitsRefill(nowMs)) {
+      return !(wasAway && sweep.hasMetRecord()) || sweep.visit(batch, this::delete, this::doubt);
     }
-    TableRows rows = batch.rows();
-    for (; swept < rows.versions() && batch.hasRoom(); swept++) {
-      RowChange row = rows.restate(swept);
-      if (row != null && met.find(row.recordKey()) == GroupDictionary.ABSENT) {
-        if (lost != null) {
-          lost.addVanished(row);
-        }
-        batch.add(new RowChange(row.recordKey(), null, earliestMs));
-      }
+    Consumer<RowChange> unmet = this::delete;
+    boolean hadRows = freshMs > 0 || sweep.rereads();
+    if (hadRows && !sweep.isOfNewTopic() && records.isTrimmed()) {
+      // Retention takes a row's record and leaves the row.
+      unmet = mayHaveMissedTombstone(nowMs) ? this::doubt : row -> {};
     }
-    met = swept < rows.versions() ? met : null;
-    return met == null;
+    if (sweep.visit(batch, this::delete, unmet)) {
+      LostRecords.endWithdrawal(earliestMs, batch);
+      sweep = null;
+    }
+    return sweep == null;
+  }
+
+  private void delete(RowChange row) {
+    if (lost != null) {
+      lost.addVanished(row);
+    }
+    batch.add(new RowChange(row.recordKey(), null, earliestMs));
+  }
+
+  /** Makes a row unknown until its key is written again. */
+  private void doubt(RowChange row) {
+    batch.addIfDifferent(parser.lost(row, earliestMs));
   }
 
   private void closeConsumer() {
@@ -488,6 +576,6 @@ final class TableCopier implements AutoCloseable {
   @Override
   public void close() {
     closeConsumer();
-    probe.close();
+    topic.close();
   }
 }

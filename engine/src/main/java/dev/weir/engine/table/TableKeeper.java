@@ -10,6 +10,8 @@ import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -43,6 +45,7 @@ final class TableKeeper implements WorkerThread.Task {
   private final Host host;
   private final FollowedTable table;
   private final Supplier<SettlingSchedule> schedule;
+  private final List<FollowedTable> forerunners;
   private final RepeatedFailure failures;
   private final RepeatedFailure lackOfRoom;
 
@@ -65,6 +68,16 @@ final class TableKeeper implements WorkerThread.Task {
   private volatile SetupException tooLarge;
 
   TableKeeper(Host host, FollowedTable table, Supplier<SettlingSchedule> schedule) {
+    this(host, table, schedule, List.of());
+  }
+
+  /** For a table that may {@linkplain Inheritance inherit} from one of some others. */
+  TableKeeper(
+      Host host,
+      FollowedTable table,
+      Supplier<SettlingSchedule> schedule,
+      List<FollowedTable> forerunners) {
+    this.forerunners = forerunners;
     this.host = host;
     this.table = table;
     this.schedule = schedule;
@@ -184,7 +197,7 @@ final class TableKeeper implements WorkerThread.Task {
     long nowMs = host.nowMs.getAsLong();
     SettlingSchedule times = schedule.get();
     if (writer == null && isOverdue(times, nowMs)) {
-      writer = new StepWriter(host.kafka, host.probeOf.apply(table.topic()), table, history, nowMs);
+      writer = new StepWriter(host, table, history, newCopier(nowMs));
       ownOffset = TableStep.NO_OFFSET;
     }
     if (writer == null) {
@@ -204,6 +217,16 @@ final class TableKeeper implements WorkerThread.Task {
       }
     }
     return written.isPresent();
+  }
+
+  private TableCopier newCopier(long nowMs) {
+    Optional<Inheritance> inheritance =
+        history.source().topicId().isEmpty()
+            ? Inheritance.read(host.kafka, forerunners, nowMs)
+            : Optional.empty();
+    var source = new KafkaTableTopic(host.kafka, host.probeOf.apply(table.topic()), table.topic());
+    return new TableCopier(
+        source, table, history.source(), inheritance, ms -> schedule.get().earliestLike(ms), nowMs);
   }
 
   private boolean isOverdue(SettlingSchedule times, long nowMs) {

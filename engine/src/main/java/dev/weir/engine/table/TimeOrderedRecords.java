@@ -20,7 +20,7 @@ import org.apache.kafka.common.TopicPartition;
  * partitions have been added, or if producers hash differently, and then only timestamps say which
  * value is its last. One thread owns an instance.
  */
-final class TimeOrderedRecords implements AutoCloseable {
+final class TimeOrderedRecords implements TableTopic.Records {
 
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -68,8 +68,8 @@ final class TimeOrderedRecords implements AutoCloseable {
             .onDamage(RecordSink.Damage.MEND_OR_FAIL);
   }
 
-  /** The oldest record before some ends. Empty if none is left, or one has yet to be fetched. */
-  Optional<ConsumerRecord<byte[], byte[]>> peek(List<Long> ends) {
+  @Override
+  public Optional<ConsumerRecord<byte[], byte[]>> peek(List<Long> ends) {
     ConsumerRecord<byte[], byte[]> oldest = null;
     for (int p = 0; p < Math.min(positions.length, ends.size()); p++) {
       while (positions[p] < ends.get(p) && fetched.get(p).isEmpty()) {
@@ -85,20 +85,31 @@ final class TimeOrderedRecords implements AutoCloseable {
     return Optional.ofNullable(oldest);
   }
 
-  /** Moves past the record that {@link #peek} gave. */
-  void remove(ConsumerRecord<byte[], byte[]> record) {
+  @Override
+  public void remove(ConsumerRecord<byte[], byte[]> record) {
     var queue = fetched.get(record.partition());
     queue.remove();
     positions[record.partition()] = queue.isEmpty() ? record.offset() + 1 : queue.peek().offset();
   }
 
-  /** No record is left in a partition before this offset. */
-  long position(int partition) {
+  @Override
+  public long position(int partition) {
     return positions[partition];
   }
 
-  OffsetGaps gaps() {
-    return gaps;
+  @Override
+  public boolean mayHaveHadRecord(int partition, long from, long to, long end) {
+    return gaps.mayHaveHadRecord(partition, from, to, end);
+  }
+
+  @Override
+  public boolean hasMetDeletion() {
+    return gaps.hasMetDeletion();
+  }
+
+  @Override
+  public boolean isTrimmed() {
+    return partitions.stream().anyMatch(partition -> reader.start(partition) > 0);
   }
 
   /** Fetches for the partitions that have no record in hand, and says whether any came. */

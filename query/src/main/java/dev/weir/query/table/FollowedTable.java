@@ -58,6 +58,11 @@ public record FollowedTable(
     return UUID.nameUUIDFromBytes(meaning.getBytes(UTF_8)).toString().substring(24);
   }
 
+  /** The column that makes the same cells as one of another table, or -1. */
+  int columnLike(Field other) {
+    return columns.stream().map(FollowedTable::meaning).toList().indexOf(meaning(other));
+  }
+
   private static String meaning(Field column) {
     FieldReading how = column.reading();
     return List.of(

@@ -85,8 +85,16 @@ final class RowCells {
   }
 
   static boolean hasBad(byte[] row) {
+    return has(row, BAD_MARK);
+  }
+
+  static boolean hasNull(byte[] row) {
+    return has(row, GroupNames.NULL);
+  }
+
+  private static boolean has(byte[] row, byte mark) {
     for (byte each : row) {
-      if (each == BAD_MARK) {
+      if (each == mark) {
         return true;
       }
     }

@@ -28,6 +28,7 @@ public final class RowParser {
   private final SchemaReadyBatchGate schemas;
 
   private String problem;
+  private boolean wasUnreadable;
 
   // What the good rows so far show of how the topic is keyed.
   private boolean hasSeenRow;
@@ -52,10 +53,12 @@ public final class RowParser {
    */
   public RowChange parse(byte[] key, byte[] value, long fromMs, UnaryOperator<byte[]> rowOf) {
     problem = null;
+    wasUnreadable = false;
     if (value == null) {
       return new RowChange(key == null ? namelessKey() : key, null, fromMs);
     }
     problem = reader.read(value);
+    wasUnreadable = problem != null;
     byte[] row =
         RowCells.spell(
             problem == null
@@ -111,6 +114,11 @@ public final class RowParser {
     return RowCells.hasBad(keyOf(row)) ? lostOfAnyJoinKey() : RowCells.asLost(row);
   }
 
+  /** The change that makes a row unknown. */
+  public RowChange lost(RowChange row, long fromMs) {
+    return new RowChange(row.recordKey(), lost(row.recordKey(), row.cells()), fromMs);
+  }
+
   /** A row that stands for lost records which may have had any join key that no row has. */
   public byte[] lostOfAnyJoinKey() {
     return RowCells.spell(badCells());
@@ -119,6 +127,26 @@ public final class RowParser {
   /** The same for records which may also have taken the place of any row. */
   public byte[] lostOfEveryJoinKey() {
     return RowCells.asLost(lostOfAnyJoinKey());
+  }
+
+  /**
+   * Turns the rows of another table of this topic into first rows of this one. A column that the
+   * other lacks is bad.
+   */
+  public UnaryOperator<RowChange> conversionFrom(FollowedTable other, boolean areAllLost) {
+    List<Integer> places = columns.stream().map(other::columnLike).toList();
+    return old -> {
+      byte[] row =
+          RowCells.spell(
+              places.stream()
+                  .map(place -> place < 0 ? RowCells.BAD : RowCells.cell(old.cells(), 0, place))
+                  .toArray());
+      boolean hadNoKey =
+          Arrays.equals(old.recordKey(), RowCells.project(old.cells(), other.keyColumns()));
+      byte[] key = hadNoKey ? keyOf(row) : old.recordKey();
+      return new RowChange(
+          key, areAllLost || RowCells.isLost(old.cells(), 0) ? lost(key, row) : row, 0);
+    };
   }
 
   private Object[] badCells() {
@@ -173,6 +201,11 @@ public final class RowParser {
    */
   public boolean hasSchemaOf(byte[] value, long ageMs) {
     return schemas == null || value == null || schemas.passes(value, ageMs);
+  }
+
+  /** Whether the last value was ill formed, or its schema unknown. */
+  public boolean wasUnreadable() {
+    return wasUnreadable;
   }
 
   /** Why the last row has a bad cell, or null if it has none. */

@@ -19,9 +19,6 @@ import java.util.stream.Stream;
  */
 public final class TableHistory {
 
-  /** Less is not worth a chapter. */
-  private static final long LEAST_GROWTH_BYTES = 4 << 20;
-
   private record Whole(Chapter chapter, TableRows rows, long firstBytes, long sinceMs) {}
 
   /** It changes at once, so that no pane is looked for in a chapter that has ended before it. */
@@ -130,12 +127,12 @@ public final class TableHistory {
     return hasEnded;
   }
 
-  /** Whether the latest chapter has grown by half since it was whole. */
-  public boolean hasOutgrownChapter() {
+  /** Whether the latest chapter has grown by half since it was whole, and by so much at least. */
+  public boolean hasOutgrownChapter(long leastBytes) {
     Whole current = view.current;
     return current != null
         && current.rows.usedBytes() - current.firstBytes
-            > Math.max(LEAST_GROWTH_BYTES, current.firstBytes / 2);
+            > Math.max(leastBytes, current.firstBytes / 2);
   }
 
   public void forgetPreviousChapter() {

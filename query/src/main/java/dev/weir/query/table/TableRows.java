@@ -3,10 +3,13 @@ package dev.weir.query.table;
 import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupColumn;
 import dev.weir.core.aggregate.GroupDictionary;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The rows that a table has had, in flat arrays. A <i>version</i> is one row for a span of time.
@@ -23,6 +26,9 @@ public final class TableRows {
 
   /** Stands for every join key that has a bad cell, so that those rows form one chain. */
   private static final byte[] UNKNOWN_KEY = RowCells.spell(new Object[] {RowCells.BAD});
+
+  /** The same for those of them that are lost. */
+  private static final byte[] EVERY_KEY = RowCells.asLost(UNKNOWN_KEY);
 
   private static final long FOR_EVER = Long.MAX_VALUE;
   private static final int BYTES_OF_VERSION = 2 * Long.BYTES + 4 * Integer.BYTES;
@@ -46,6 +52,7 @@ public final class TableRows {
   private byte[] cells = {};
   private int cellBytes;
   private int versions;
+  private long lastChangeMs;
   private volatile int rows;
   private volatile int badRows;
   private volatile boolean hasHadLostRow;
@@ -69,13 +76,12 @@ public final class TableRows {
 
   /** Whether a pane has a row whose join key is unknown, and so may be that of any event. */
   public boolean hasRowOfUnknownKey(long paneMs) {
-    return find(UNKNOWN_KEY, paneMs) != NONE;
+    return find(UNKNOWN_KEY, paneMs) != NONE || hasLostRowOfUnknownKey(paneMs);
   }
 
-  /** Whether the newest such row is a lost one, which may even have replaced an event's row. */
+  /** Whether one such row is a lost one, which may even have replaced an event's row. */
   boolean hasLostRowOfUnknownKey(long paneMs) {
-    int version = find(UNKNOWN_KEY, paneMs);
-    return version != NONE && isLost(version);
+    return find(EVERY_KEY, paneMs) != NONE;
   }
 
   /** Whether a version stands for records that were removed before they were copied. */
@@ -130,6 +136,7 @@ public final class TableRows {
         latest == NONE
             ? change.fromMs()
             : Math.max(change.fromMs(), current == NONE ? toMs[latest] : fromMs[latest]);
+    lastChangeMs = Math.max(lastChangeMs, sinceMs);
     int joinKey = after == null ? NONE : number(joinKeyOf(after));
     if (current != NONE
         && after != null
@@ -148,7 +155,10 @@ public final class TableRows {
 
   private byte[] joinKeyOf(byte[] row) {
     byte[] key = RowCells.project(row, table.keyColumns());
-    return RowCells.hasBad(key) ? UNKNOWN_KEY : key;
+    if (!RowCells.hasBad(key)) {
+      return key;
+    }
+    return RowCells.isLost(row, 0) ? EVERY_KEY : UNKNOWN_KEY;
   }
 
   private void count(byte[] row, int sign) {
@@ -213,6 +223,37 @@ public final class TableRows {
   public byte[] rowOf(byte[] recordKey) {
     int current = currentOf(recordKey);
     return current == NONE ? null : cellsOf(current);
+  }
+
+  /** A row's join key, unless that has a null or bad cell, so that no event can find it. */
+  public Optional<ByteBuffer> findableKeyOf(byte[] row) {
+    byte[] key = joinKeyOf(row);
+    return RowCells.hasBad(key) || RowCells.hasNull(key)
+        ? Optional.empty()
+        : Optional.of(ByteBuffer.wrap(key));
+  }
+
+  /** All that have had a row's join key, from the newest. */
+  public IntStream versionsWithJoinKeyOf(byte[] row) {
+    int key = keys.find(joinKeyOf(row));
+    return key == GroupDictionary.ABSENT
+        ? IntStream.empty()
+        : IntStream.iterate(newestOfJoinKey[key] - 1, each -> each != NONE, each -> older[each]);
+  }
+
+  /** Whether another record key holds a row's join key, after every change so far. */
+  public boolean hasRival(byte[] recordKey, byte[] row) {
+    int key = keys.find(joinKeyOf(row));
+    int version = key == GroupDictionary.ABSENT ? NONE : newestOfJoinKey[key] - 1;
+    while (version != NONE && toMs[version] != FOR_EVER) {
+      version = older[version];
+    }
+    return version != NONE && version != currentOf(recordKey);
+  }
+
+  /** The latest time from which any change so far holds. */
+  public long lastChangeMs() {
+    return lastChangeMs;
   }
 
   /** They are numbered from 0 in the order in which they came. */

@@ -2,6 +2,8 @@ package dev.weir.query.table;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,6 +33,13 @@ public record TableStep(
   private static final int VERSION = 1;
 
   /**
+   * A step ends by deleting this key, which no row has, unless its source {@code rereads}. Builds
+   * from before format 5 pass over that. They never write it, so the rows that they made, some of
+   * them wrongly, are made again.
+   */
+  private static final byte[] ROWS_ARE_READ = {0, 'w', 'e', 'i', 'r', 5};
+
+  /**
    * A place from which the history can be read.
    *
    * @param fromMs the first time for which it holds; {@link #NEVER} in place of a chapter, while
@@ -49,10 +58,17 @@ public record TableStep(
    * @param freshMs every change that could be read at this time has been copied
    * @param sweeps whether rows are yet to be deleted that the topic no longer has
    * @param isAbsent whether the topic has been deleted, and not yet made again and written to
+   * @param rereads whether rows are yet to be made again of their records
    */
   public record SourceReach(
-      String topicId, List<Long> offsets, long freshMs, boolean sweeps, boolean isAbsent) {
-    public static final SourceReach NOTHING = new SourceReach("", List.of(), 0, false, false);
+      String topicId,
+      List<Long> offsets,
+      long freshMs,
+      boolean sweeps,
+      boolean isAbsent,
+      boolean rereads) {
+    public static final SourceReach NOTHING =
+        new SourceReach("", List.of(), 0, false, false, false);
   }
 
   public byte[] toBytes() {
@@ -60,7 +76,11 @@ public record TableStep(
     out.number(chapter.offset).word(chapter.fromMs).flag(begins).word(completesFromMs);
     out.word(settledMs).text(source.topicId).list(source.offsets, (next, to) -> to.number(next));
     out.number(source.freshMs).flag(source.sweeps).flag(source.isAbsent);
-    return out.list(changes, TableStep::write).seal();
+    List<RowChange> all = new ArrayList<>(changes);
+    if (!source.rereads) {
+      all.add(new RowChange(ROWS_ARE_READ, null, 0));
+    }
+    return out.list(all, TableStep::write).seal();
   }
 
   private static void write(RowChange change, WireWriter out) {
@@ -76,14 +96,23 @@ public record TableStep(
   }
 
   private static TableStep read(WireReader in) {
-    return new TableStep(
-        in.word(),
-        new Chapter(in.number(), in.word()),
-        in.flag(),
-        in.word(),
-        in.word(),
-        new SourceReach(in.text(), in.list(WireReader::number), in.number(), in.flag(), in.flag()),
-        in.list(
-            from -> new RowChange(from.bytes(), from.flag() ? from.bytes() : null, from.number())));
+    long after = in.word();
+    Chapter chapter = new Chapter(in.number(), in.word());
+    boolean begins = in.flag();
+    long completesFromMs = in.word();
+    long settledMs = in.word();
+    String topicId = in.text();
+    List<Long> offsets = in.list(WireReader::number);
+    long freshMs = in.number();
+    boolean sweeps = in.flag();
+    boolean isAbsent = in.flag();
+    List<RowChange> changes =
+        new ArrayList<>(
+            in.list(
+                from ->
+                    new RowChange(from.bytes(), from.flag() ? from.bytes() : null, from.number())));
+    boolean rereads = !changes.removeIf(each -> Arrays.equals(each.recordKey(), ROWS_ARE_READ));
+    var source = new SourceReach(topicId, offsets, freshMs, sweeps, isAbsent, rereads);
+    return new TableStep(after, chapter, begins, completesFromMs, settledMs, source, changes);
   }
 }

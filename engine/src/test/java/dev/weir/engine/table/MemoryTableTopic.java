@@ -1,0 +1,175 @@
+package dev.weir.engine.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.kafka.probe.TopicEnds;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+
+/** A table's topic with no broker. Tests do the work of Kafka's cleaner and of its retention. */
+final class MemoryTableTopic implements TableTopic {
+
+  static final long TOMBSTONE_LIFE_MS = 60_000;
+
+  private static final class Log {
+    final TreeMap<Long, ConsumerRecord<byte[], byte[]>> records = new TreeMap<>();
+    long start;
+    long end;
+  }
+
+  private List<Log> logs = new ArrayList<>(List.of(new Log()));
+  private int id;
+  private boolean isDenied;
+
+  int partitions() {
+    return logs.size();
+  }
+
+  void addPartition() {
+    logs.add(new Log());
+  }
+
+  void makeAgain() {
+    logs = new ArrayList<>(List.of(new Log()));
+    id++;
+    isDenied = false;
+  }
+
+  /** Whether brokers say that there is no such topic. */
+  void setDenied(boolean denied) {
+    isDenied = denied;
+  }
+
+  void write(String key, String value, long stampMs) {
+    int partition = key == null ? 0 : Math.floorMod(key.hashCode(), logs.size());
+    Log log = logs.get(partition);
+    var record =
+        new ConsumerRecord<>(
+            "t",
+            partition,
+            log.end,
+            stampMs,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            bytes(key),
+            bytes(value),
+            new RecordHeaders(),
+            Optional.empty());
+    log.records.put(log.end++, record);
+  }
+
+  private static byte[] bytes(String text) {
+    return text == null ? null : text.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  void compact(long nowMs) {
+    for (Log log : logs) {
+      Set<ByteBuffer> later = new HashSet<>();
+      log.records
+          .descendingMap()
+          .values()
+          .removeIf(
+              record ->
+                  !later.add(ByteBuffer.wrap(record.key()))
+                      || (record.value() == null
+                          && nowMs - record.timestamp() > TOMBSTONE_LIFE_MS));
+    }
+  }
+
+  void trim(long beforeMs) {
+    for (Log log : logs) {
+      while (!log.records.isEmpty() && log.records.firstEntry().getValue().timestamp() < beforeMs) {
+        log.start = log.records.pollFirstEntry().getKey() + 1;
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<TopicEnds> askForEnds() {
+    List<Long> ends = logs.stream().map(log -> log.end).toList();
+    List<Node> leaders = logs.stream().map(any -> Node.noNode()).toList();
+    return isDenied
+        ? CompletableFuture.failedFuture(new UnknownTopicOrPartitionException())
+        : CompletableFuture.completedFuture(new TopicEnds("id" + id, leaders, ends, ends));
+  }
+
+  @Override
+  public Records open(List<Node> leaders, long[] from) {
+    return new Reading(List.copyOf(logs), from.clone());
+  }
+
+  @Override
+  public long tombstoneLifeMs() {
+    return TOMBSTONE_LIFE_MS;
+  }
+
+  @Override
+  public void close() {}
+
+  private static final class Reading implements Records {
+    private final List<Log> logs;
+    private final long[] positions;
+    private boolean hasMetDeletion;
+
+    Reading(List<Log> logs, long[] positions) {
+      this.logs = logs;
+      this.positions = positions;
+    }
+
+    @Override
+    public Optional<ConsumerRecord<byte[], byte[]>> peek(List<Long> ends) {
+      ConsumerRecord<byte[], byte[]> oldest = null;
+      for (int p = 0; p < Math.min(logs.size(), positions.length); p++) {
+        var head = logs.get(p).records.ceilingEntry(positions[p]);
+        positions[p] = head == null ? Math.max(positions[p], logs.get(p).end) : head.getKey();
+        if (head != null
+            && positions[p] < ends.get(p)
+            && (oldest == null || head.getValue().timestamp() < oldest.timestamp())) {
+          oldest = head.getValue();
+        }
+      }
+      return Optional.ofNullable(oldest);
+    }
+
+    @Override
+    public void remove(ConsumerRecord<byte[], byte[]> record) {
+      positions[record.partition()] = record.offset() + 1;
+    }
+
+    @Override
+    public long position(int partition) {
+      return positions[partition];
+    }
+
+    @Override
+    public boolean mayHaveHadRecord(int partition, long from, long to, long end) {
+      hasMetDeletion |= from < to && from < logs.get(partition).start;
+      return from < to;
+    }
+
+    @Override
+    public boolean hasMetDeletion() {
+      return hasMetDeletion;
+    }
+
+    @Override
+    public boolean isTrimmed() {
+      return logs.stream().anyMatch(log -> log.start > 0);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,240 @@
+package dev.weir.engine.table;
+
+import static dev.weir.engine.table.TableSimulation.NO_ROW;
+import static dev.weir.engine.table.TableSimulation.PANE_MS;
+import static dev.weir.engine.table.TableSimulation.UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.query.table.RowChange;
+import dev.weir.query.table.RowParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableCopierTest {
+
+  private final TableSimulation site =
+      new TableSimulation(new StepComposer.Sizes(400, 1000, 20_000));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3000})
+  void ofTwoKeysWithOneJoinKeyTheLastWrittenWinsEvenWithAnUnchangedValue(long pauseMs) {
+    for (String key : List.of("A", "B", "A")) {
+      site.put(key, "a", key);
+      site.run(pauseMs);
+    }
+
+    assertThat(site.ownersOf("a")).containsExactly("A");
+  }
+
+  @Test
+  void aRowThatIsDisplacedWhileAChapterIsWrittenStaysSo() {
+    fill(300, "older");
+    site.run(30_000);
+    long chapter = site.history.chapter().offset();
+    for (int row = 299; row >= 0; row--) {
+      site.put("rival" + row, "c" + row, "later");
+      site.run(100);
+    }
+
+    assertThat(site.ownersOf(ids(300))).containsOnly("later");
+    assertThat(site.history.chapter().offset()).isGreaterThan(chapter);
+  }
+
+  @Test
+  void aRowWhoseRecordHasExpiredOutlastsOutagesAndNewColumns() {
+    site.put("a", "a", "acme");
+    site.topic.trim(site.settle());
+    site.stop(20_000);
+    assertThat(site.ownersOf("a")).containsExactly("acme");
+
+    site.stop(20_000);
+    site.put("b", "b", "lost");
+    site.put("b", "b", "zeta");
+    site.topic.compact(site.nowMs);
+    assertThat(site.ownersOf("a", "b")).containsExactly("acme", "zeta");
+
+    site.changeColumns();
+    assertThat(site.ownersOf("a", "b", "c")).containsExactly("acme", "zeta", NO_ROW);
+    assertThat(site.history.rows().badRows()).as("rows whose new column is unknown").isOne();
+  }
+
+  @Test
+  void afterRecordsExpireUnreadTheRowsThatTheyMayHaveBeenStayUnknownUntilWritten() {
+    site.put("a", "a", "acme");
+    site.settle();
+    site.stop(5000);
+    site.put("b", "b", "zeta");
+    site.topic.trim(site.nowMs + 1);
+    assertThat(site.ownersOf("a", "b")).containsOnly(UNKNOWN);
+
+    site.put("a", "a", "acme");
+    site.delete("weir-lost-rows");
+    assertThat(site.ownersOf("a", "b")).containsExactly("acme", NO_ROW);
+  }
+
+  @Test
+  void aRowWhoseTombstoneWasCompactedAwayUnreadIsUnknownForTheOutageAndThenDeleted() {
+    fill(2, "acme");
+    long paneMs = site.settle();
+    site.delete("c0");
+    site.put("brief", "brief", "zeta");
+    site.delete("brief");
+    site.stop(2 * MemoryTableTopic.TOMBSTONE_LIFE_MS);
+    site.topic.compact(site.nowMs);
+
+    assertThat(site.ownersOf("c0", "c1", "brief")).containsExactly(NO_ROW, "acme", NO_ROW);
+    assertThat(List.of("c0", "brief"))
+        .map(id -> site.ownerOf(id, paneMs + 10_000))
+        .containsOnly(UNKNOWN);
+  }
+
+  @Test
+  void aNewColumnDoesNotReviveARowThatWasDeletedInAnotherPartition() {
+    site.put("a", "a", "acme");
+    site.settle();
+    site.topic.addPartition();
+    site.delete("a");
+    site.run(2 * MemoryTableTopic.TOMBSTONE_LIFE_MS);
+    site.topic.compact(site.nowMs);
+    site.changeColumns();
+
+    assertThat(site.ownersOf("a")).containsExactly(NO_ROW);
+  }
+
+  static IntStream delaysMs() {
+    return IntStream.range(0, 40).map(quarter -> 8000 + 250 * quarter);
+  }
+
+  @ParameterizedTest
+  @MethodSource("delaysMs")
+  void aTopicThatIsMadeAgainLeavesNoOldRowWheneverAChapterEnds(int delayMs) {
+    fill(300, "old");
+    site.settle();
+    fill(200, "newer");
+    site.run(delayMs);
+    site.topic.makeAgain();
+    fill(10, "new");
+    site.run(20_000);
+
+    assertThat(site.history.rows().rows()).isEqualTo(10);
+  }
+
+  @Test
+  void aDeletedTopicThatIsFilledInAnOutageLeavesTheRowsThatItLacksInDoubt() {
+    fill(2, "old");
+    site.settle();
+    site.topic.setDenied(true);
+    long paneMs = site.settle();
+    site.stop(1000);
+    site.topic.makeAgain();
+    fill(1, "new");
+    site.stop(100_000);
+    site.run(10_000);
+
+    assertThat(List.of("c0", "c1"))
+        .map(id -> site.ownerOf(id, paneMs + 80_000))
+        .containsExactly("new", UNKNOWN);
+    assertThat(site.ownersOf("c0", "c1")).containsExactly("new", NO_ROW);
+  }
+
+  @Test
+  void aTopicThatBrokersDenyForAMomentGetsItsRowsBack() {
+    fill(1, "acme");
+    site.settle();
+    site.stop(1000);
+    site.topic.setDenied(true);
+    site.run(2000);
+    site.topic.setDenied(false);
+
+    assertThat(site.ownersOf("c0", "c1")).containsExactly("acme", NO_ROW);
+  }
+
+  @Test
+  void rowsThatAnOlderBuildMisreadAreMadeAgain() {
+    site.put("1", "7", "acme");
+    site.topic.write("7", "{'id':null,'owner':'zeta'}", site.nowMs);
+    site.topic.write("8", "{'id':8,'owner':'zeta','__deleted':true}", site.nowMs);
+    site.settle();
+    site.writeAsOlderBuild(List.of(rowOfKey("7"), rowOfKey("8")));
+
+    assertThat(site.ownersOf("7", "8")).containsExactly("acme", NO_ROW);
+    assertThat(site.history.source().rereads()).isFalse();
+  }
+
+  @Test
+  void theChangesOfALongOutageNeedNotFitInMemoryTogether() {
+    List<String> seen = ownersInBusyOutage(0);
+
+    assertThat(seen)
+        .startsWith(IntStream.range(0, 300).mapToObj(n -> "o" + n).toArray(String[]::new));
+  }
+
+  @Test
+  void changesThatNeitherFitNorComeInOrderAreFlagged() {
+    List<String> seen = ownersInBusyOutage(100_000);
+
+    assertThat(seen.subList(0, 300)).containsOnly(UNKNOWN);
+    assertThat(seen).endsWith("o299");
+  }
+
+  private List<String> ownersInBusyOutage(long skewMs) {
+    site.roomBytes = 400_000;
+    fill(50, "first");
+    long firstMs = site.settle() + 3 * PANE_MS;
+    site.stop(0);
+    for (int pane = 0; pane < 300; pane++) {
+      site.nowMs = firstMs + pane * PANE_MS - 500;
+      fill(50, "passing");
+      site.topic.write("fast", "{'owner':'fast'}", site.nowMs + skewMs);
+      site.nowMs++;
+      fill(50, "o" + pane);
+    }
+    List<String> seen = new ArrayList<>();
+    site.onPane =
+        paneMs -> {
+          if (paneMs >= firstMs) {
+            seen.add(site.ownerOf("c7", paneMs));
+          }
+        };
+    site.settle();
+    assertThat(site.mostBytes).isLessThan(site.roomBytes);
+    return seen;
+  }
+
+  @Test
+  void junkWithoutAKeyIsNoRowOfATopicWhoseRowsHaveKeys() {
+    site.topic.write(null, "junk", site.nowMs);
+    fill(1, "acme");
+
+    assertThat(site.ownersOf("c0", "c1")).containsExactly("acme", NO_ROW);
+  }
+
+  @Test
+  void amongRowsWithoutKeysItMayBeAnyRowUntilATombstoneWithoutAKey() {
+    site.put(null, "a", "acme");
+    site.topic.write(null, "junk", site.nowMs);
+    assertThat(site.ownersOf("a", "b")).containsExactly("acme", UNKNOWN);
+
+    site.delete(null);
+    assertThat(site.ownersOf("a", "b")).containsExactly("acme", NO_ROW);
+  }
+
+  private RowChange rowOfKey(String key) {
+    return new RowParser(site.table)
+        .parse(key.getBytes(UTF_8), "{\"owner\":\"zeta\"}".getBytes(UTF_8), 0, any -> null);
+  }
+
+  private void fill(int rows, String owner) {
+    List.of(ids(rows)).forEach(id -> site.put(id, id, owner));
+  }
+
+  private static String[] ids(int count) {
+    return IntStream.range(0, count).mapToObj(id -> "c" + id).toArray(String[]::new);
+  }
+}

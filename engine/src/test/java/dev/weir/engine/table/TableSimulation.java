@@ -1,0 +1,182 @@
+package dev.weir.engine.table;
+
+import dev.weir.query.JobFile;
+import dev.weir.query.table.FollowedCellFormula;
+import dev.weir.query.table.FollowedRowProbe;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowChange;
+import dev.weir.query.table.TableHistory;
+import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep;
+import dev.weir.query.table.TableStep.SourceReach;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/** The real copying of a table, with a topic, a history and a clock that are in memory. */
+final class TableSimulation {
+
+  static final long PANE_MS = 1000;
+  static final String UNKNOWN = "unknown";
+  static final String NO_ROW = "no row";
+
+  private static final long TICK_MS = 125;
+  private static final int STEPS_IN_TICK = 3;
+  private static final String JOB =
+      """
+      topic: ads
+      fields: {campaign: {type: text}}
+      tables: {t: {topic: t, columns: {id: {type: text, optional: true}, owner: {type: text}%s}}}
+      queries:
+        q:
+          sql: >
+            SELECT owner, COUNT(*) AS n FROM ads JOIN t ON campaign = t.id
+            GROUP BY TUMBLE(INTERVAL '1' SECOND), owner
+      """;
+  private static final FollowedTable NARROW = tableWith("");
+  private static final FollowedTable WIDE = tableWith(", tier: {type: text, optional: true}");
+
+  final MemoryTableTopic topic = new MemoryTableTopic();
+  private final StepComposer.Sizes sizes;
+  private final List<byte[]> steps = new ArrayList<>();
+  FollowedTable table = NARROW;
+  TableHistory history = new TableHistory(table, 0, false);
+  long nowMs = 1_000_000_000_000L;
+  long roomBytes = Long.MAX_VALUE;
+  long mostBytes;
+
+  /** It is given each pane once, as soon as that is settled. */
+  LongConsumer onPane = paneMs -> {};
+
+  private long nextPaneMs = nowMs;
+  private TableHistory forerunner;
+  private StepComposer composer;
+
+  TableSimulation(StepComposer.Sizes sizes) {
+    this.sizes = sizes;
+  }
+
+  private static FollowedTable tableWith(String moreColumns) {
+    return FollowedTable.of(JobFile.parse(JOB.formatted(moreColumns))).get(0);
+  }
+
+  void put(String key, String id, String owner) {
+    topic.write(key, "{'id':'%s','owner':'%s'}".formatted(id, owner), nowMs);
+  }
+
+  void delete(String key) {
+    topic.write(key, null, nowMs);
+  }
+
+  /** The next node has only the history's latest chapter to go by. */
+  void stop(long outageMs) {
+    composer = null;
+    int start = (int) history.chapter().offset();
+    history = new TableHistory(table, start, false);
+    for (int offset = start; offset < steps.size(); offset++) {
+      history.take(offset, TableStep.parse(steps.get(offset)).orElseThrow());
+    }
+    nowMs += outageMs;
+  }
+
+  /** Adds or removes a column, which begins a new history. It waits for the first copy. */
+  void changeColumns() {
+    forerunner = history;
+    table = otherTable();
+    history = new TableHistory(table, 0, false);
+    steps.clear();
+    composer = null;
+    while (!history.chapter().isWhole()) {
+      nextPaneMs = nowMs - nowMs % PANE_MS + PANE_MS;
+      run(TICK_MS);
+    }
+  }
+
+  private FollowedTable otherTable() {
+    return table.equals(NARROW) ? WIDE : NARROW;
+  }
+
+  /** Writes a step as a build of format 4 did. */
+  void writeAsOlderBuild(List<RowChange> changes) {
+    SourceReach at = history.source();
+    var reach = new SourceReach(at.topicId(), at.offsets(), at.freshMs(), false, false, true);
+    append(
+        new TableStep(
+            history.lastOffset(),
+            history.chapter(),
+            false,
+            TableStep.NEVER,
+            history.settledMs(),
+            reach,
+            changes));
+    stop(0);
+  }
+
+  void run(long durationMs) {
+    for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += TICK_MS) {
+      for (int step = 0; step < STEPS_IN_TICK; step++) {
+        step();
+      }
+    }
+  }
+
+  /** Runs until all that was written holds, and gives a pane from then. */
+  long settle() {
+    long paneMs = nowMs - nowMs % PANE_MS + 3 * PANE_MS;
+    for (int tick = 0; history.settledMs() < Math.max(paneMs, nowMs); tick++) {
+      if (tick > 100_000) {
+        throw new AssertionError("The copy never catches up");
+      }
+      run(TICK_MS);
+    }
+    run(2 * PANE_MS);
+    return history.settledMs() - history.settledMs() % PANE_MS;
+  }
+
+  private void step() {
+    var schedule = new SettlingSchedule(List.of(PANE_MS));
+    if (composer == null) {
+      var inheritance =
+          Optional.ofNullable(forerunner)
+              .filter(any -> history.source().topicId().isEmpty())
+              .map(earlier -> new Inheritance(otherTable(), earlier, nowMs));
+      var copier =
+          new TableCopier(
+              topic, table, history.source(), inheritance, schedule::earliestLike, nowMs);
+      composer =
+          new StepComposer(history, copier, sizes, () -> false, () -> roomBytes - history.bytes());
+    }
+    composer.next(schedule, nowMs).ifPresent(this::append);
+  }
+
+  private void append(TableStep step) {
+    steps.add(step.toBytes());
+    history.take(steps.size() - 1, TableStep.parse(step.toBytes()).orElseThrow());
+    mostBytes = Math.max(mostBytes, history.bytes());
+    for (; nextPaneMs <= history.settledMs(); nextPaneMs += PANE_MS) {
+      onPane.accept(nextPaneMs);
+    }
+  }
+
+  String ownerOf(String id, long paneMs) {
+    TableRows rows = history.rowsAt(paneMs).orElseThrow();
+    var probe =
+        new FollowedRowProbe(
+            table, List.of(0), List.of(0), rows, paneMs, rows.hasRowOfUnknownKey(paneMs));
+    try {
+      Object[] fields = {id, null};
+      fields[1] = probe.evaluate(fields);
+      Object owner = new FollowedCellFormula(table, 1, 1, false, rows).evaluate(fields);
+      return owner == null ? NO_ROW : owner.toString();
+    } catch (IllegalArgumentException makesEventInvalid) {
+      return UNKNOWN;
+    }
+  }
+
+  /** Once all that was written holds. */
+  List<String> ownersOf(String... ids) {
+    long paneMs = settle();
+    return List.of(ids).stream().map(id -> ownerOf(id, paneMs)).toList();
+  }
+}
