@@ -78,14 +78,19 @@ class TableCopierTest {
     assertThat(site.ownersOf("a", "b")).containsExactly("acme", NO_ROW);
   }
 
-  @Test
-  void aRowWhoseTombstoneWasCompactedAwayUnreadIsUnknownForTheOutageAndThenDeleted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowWhoseTombstoneWasCompactedAwayUnreadIsUnknownForTheOutageAndThenDeleted(
+      boolean isOnlyPaused) {
     fill(2, "acme");
     long paneMs = site.settle();
     site.delete("c0");
     site.put("brief", "brief", "zeta");
     site.delete("brief");
-    site.stop(2 * MemoryTableTopic.TOMBSTONE_LIFE_MS);
+    if (!isOnlyPaused) {
+      site.stop(0);
+    }
+    site.nowMs += 2 * MemoryTableTopic.TOMBSTONE_LIFE_MS;
     site.topic.compact(site.nowMs);
 
     assertThat(site.ownersOf("c0", "c1", "brief")).containsExactly(NO_ROW, "acme", NO_ROW);

@@ -138,7 +138,9 @@ class TableKeeperIT {
     keepers.clear();
     put("moving", null);
     put("staying", "first");
-    deleteBefore(name, 3);
+    stoppedMs = nowMs();
+    configure("delete.retention.ms", "0");
+    compactAway(2);
     aheadMs = 60_000;
 
     TableKeeper after = start();
@@ -364,18 +366,20 @@ class TableKeeperIT {
     deleteBefore(name, 4);
 
     assertThat(ownersAt(rowsAfterOutage(), "brief", 0, 17, LATER))
-        .containsExactly(null, UNKNOWN, null);
+        .containsExactly(null, UNKNOWN, UNKNOWN);
+    awaitNoRowAfterDeleting("brief", "weir-lost-rows");
   }
 
   @Test
-  void aRowWhoseTombstoneIsGoneIsUnknownForTheOutage() {
+  void aRowWhoseTombstoneWasTrimmedUnreadIsUnknownUntilItIsWrittenAgain() {
     runAndStop();
     putAt(20, "moving", null);
     putAt(30, "staying", "first");
     deleteBefore(name, 3);
 
     assertThat(ownersAt(rowsAfterOutage(), "moving", 0, 17, LATER))
-        .containsExactly("first", UNKNOWN, null);
+        .containsExactly("first", UNKNOWN, UNKNOWN);
+    awaitNoRowAfterDeleting("moving", "moving", "weir-lost-rows");
   }
 
   @Test
@@ -391,7 +395,8 @@ class TableKeeperIT {
     settle();
 
     assertThat(ownersAt(keeper.history().rows(), "moving", 0, 17, LATER))
-        .containsExactly("first", UNKNOWN, null);
+        .containsExactly("first", UNKNOWN, UNKNOWN);
+    awaitNoRowAfterDeleting("moving", "moving", "weir-lost-rows");
   }
 
   @Test
@@ -546,6 +551,11 @@ class TableKeeperIT {
     TableRows rows = TableSnapshot.take(kafka, table).rows();
 
     assertThat(List.of("from0", "from1")).map(id -> ownerOf(rows, id, 0)).containsOnly("turn1");
+  }
+
+  private void awaitNoRowAfterDeleting(String id, String... keys) {
+    List.of(keys).forEach(key -> put(key, null));
+    runUntil(() -> ownersAt(keepers.get(0).history().rows(), id, LATER).get(0) == null);
   }
 
   /** Begins an outage, at the last time that was settled. */
@@ -726,7 +736,7 @@ class TableKeeperIT {
   private List<Long> offsetsInTopic() {
     List<Long> offsets = new ArrayList<>();
     try (TopicReader reader = new TopicReader(kafka)) {
-      reader.readAll(name, RecordSink.of(record -> offsets.add(record.offset())));
+      reader.readAll(name, RecordSink.of(record -> offsets.add(record.offset())).withTombstones());
     }
     return offsets;
   }
