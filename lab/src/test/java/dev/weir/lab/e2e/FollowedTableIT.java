@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.follow.RecordSink;
@@ -162,9 +163,15 @@ class FollowedTableIT {
       }
       awaitGroups(site, producer, "b,again");
 
-      assertThat(
-              Site.succeed(site.start("check", "--job", site.write("tried.yaml", site.jobText()))))
-          .contains("has 1 rows in topic");
+      String wider =
+          site.jobText()
+              .replace("advertiser: {", "tier: {type: text, optional: true}, advertiser: {");
+      Path file = site.write("wider.yaml", wider);
+      assertThat(Site.succeed(site.start("check", "--job", file))).contains("has 1 rows in topic");
+      Site.succeed(site.start("apply", "--job", file));
+      site.awaitWindowsPast(
+          JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+      awaitGroups(site, producer, "b,again");
       assertThat(texts(site, site.topics().results())).noneMatch(text -> text.contains("aborted"));
       site.verify();
     }
