@@ -71,6 +71,9 @@ public record ShardWindowRecord(
   /** The year 10000, which RFC 3339 cannot write. */
   private static final long LATEST_MS = 253_402_300_800_000L;
 
+  private static final List<String> MAY_HIDE_A_GROUP =
+      List.of("accuracy", "missing_input", "too_many_groups");
+
   public ShardWindowRecord {
     bySource = bySource == null ? Map.of() : Map.copyOf(bySource);
   }
@@ -178,9 +181,13 @@ public record ShardWindowRecord(
     return eventsUnopened > 0 || reasons.contains("missing_input");
   }
 
+  /** A query of only extremes or ratios has no ceilings, so only its flags can say. */
   public boolean listsEveryGroup() {
+    if (unlisted.isEmpty() && unlistedEvents == null) {
+      return reasons == null || MAY_HIDE_A_GROUP.stream().noneMatch(reasons::contains);
+    }
     for (String measure : unlisted.keySet()) {
-      if (unlisted(measure) > 0) {
+      if (unlisted(measure) > 0 || leastUnlisted(measure) < 0) {
         return false;
       }
     }

@@ -7,6 +7,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning.Terms;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.gateway.row.ServedBound;
+import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.ShardRows;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,8 +58,11 @@ public final class ExtremeColumns {
         .orElse(-1);
   }
 
-  boolean areExactIn(ShardRows rows) {
-    return IntStream.of(columns).allMatch(column -> rows.widest(column) == 0);
+  /** Those of groups without a row too. */
+  boolean areExactIn(ShardResult result) {
+    return columns.length == 0
+        || (result.summary().listsEveryGroup()
+            && IntStream.of(columns).allMatch(column -> result.rows().widest(column) == 0));
   }
 
   double markOf(ShardRows rows, int row, int index) {

@@ -205,7 +205,7 @@ public final class TotalsRules {
       }
       exact &= rows.widest(measure) == 0;
     }
-    return exact && extremes.areExactIn(rows) ? Certainty.EXACT : Certainty.ESTIMATED;
+    return exact && extremes.areExactIn(result) ? Certainty.EXACT : Certainty.ESTIMATED;
   }
 
   TotalsFinisher finisher() {

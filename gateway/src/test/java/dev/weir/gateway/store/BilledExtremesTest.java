@@ -12,6 +12,7 @@ import dev.weir.gateway.Log;
 import dev.weir.gateway.MemoryRollupLog;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,17 @@ class BilledExtremesTest {
     rollups.save(writer);
 
     assertThat(rowsOf(bill())).containsEntry("c1", "[-700.0, 0.0]");
+  }
+
+  @Test
+  void aWindowThatMayLackAGroupIsAGapThoughItsRowsAreExact() {
+    publish(
+        draft(ODD, exact(-900), exact(-0.1))
+            .with("unlisted", Map.of())
+            .with("reasons", List.of("accuracy")));
+
+    assertThat(sumsIn(writer).gaps())
+        .containsExactly(new ExactSums.Stretch(timeOf(ODD), timeOf(ODD + 1)));
   }
 
   @Test
