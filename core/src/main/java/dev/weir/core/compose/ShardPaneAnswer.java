@@ -128,12 +128,22 @@ final class ShardPaneAnswer {
   /**
    * Allows for a group's missing events being in slots where it has no row. The widths of its rows'
    * bounds already cover all that it may have in the missing input, so they serve as the amount.
+   * They do not cover the strata of other slots that were evicted.
    */
   private void allowForOtherSlots() {
+    boolean mayHaveEvicted =
+        answer
+            .reasons()
+            .contains(
+                columns.job.rules().isBeforeFormat4()
+                    ? Result.Reason.ACCURACY
+                    : Result.Reason.TOO_MANY_GROUPS);
     for (Result.Row row : answer.rows()) {
       List<Bound> bounds = row.measures();
       ofParts
-          .computeIfAbsent(columns.groupOf(row.group()), group -> new ArrayList<>())
+          .computeIfAbsent(
+              columns.groupOf(row.group()),
+              group -> mayHaveEvicted ? newAbsences() : new ArrayList<>())
           .add(
               new AbsentGroupAllowance(
                   columns,

@@ -162,4 +162,31 @@ class GroupsWithoutARowTest {
         .singleElement()
         .matches(sum -> sum.low() <= profit && profit <= sum.high() && !sum.isExact());
   }
+
+  @Test
+  void inEventTimeAGroupThatKeepsOneSlotAllowsForItsEvictedOnes() {
+    String sql =
+        "SELECT shop, COUNT(*) FROM orders GROUP BY shop, TUMBLE(sold, INTERVAL '2' SECOND)";
+    OrderStream stream = new OrderStream(sql, false, 1, 10_000, 1);
+    long paneMs = stream.job.windowLengthMs();
+    long windowMs = OrderStream.FIRST_PANE_MS + 4000;
+    AtomicInteger mine = new AtomicInteger();
+    stream.giveMergers(50);
+    stream.rewrite =
+        any -> {
+          long nowMs = OrderStream.FIRST_PANE_MS + stream.panes.size() * paneMs;
+          int nth = stream.orders.size() % 10_000;
+          boolean isCrowded = nowMs == windowMs + 2000;
+          String shop = isCrowded && nth > 1000 ? "s" + nth / 2 : "mine";
+          long soldMs = isCrowded && nth == 500 ? windowMs : nowMs;
+          mine.addAndGet(windowMs <= soldMs && soldMs < windowMs + 2000 ? 1 : 0);
+          return order(shop, "i", 0).replace("\"sold\":0", "\"sold\":" + soldMs);
+        };
+
+    assertThat(stream.run((int) (12_000 / paneMs), pane -> Reading.EXACT))
+        .filteredOn(window -> window.result().windowMs() == windowMs)
+        .map(window -> window.answer().rows().get(0).measures().get(0))
+        .singleElement()
+        .matches(count -> count.low() < mine.get() && mine.get() <= count.high());
+  }
 }

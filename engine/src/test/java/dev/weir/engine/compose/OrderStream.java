@@ -71,7 +71,7 @@ final class OrderStream {
   private final List<EventBatch> log = new ArrayList<>();
   private final SplittableRandom random;
   private final BatchScanner scanner;
-  private final List<Merger> mergers;
+  private List<Merger> mergers;
   private final int batches;
   private final int shops;
 
@@ -104,11 +104,16 @@ final class OrderStream {
     scanner =
         new BatchScanner(
             new BatchScanner.Setup(compiled, Decoders.of(job), seed, SHARDS, (p, o, why) -> {}));
-    mergers = IntStream.range(0, SHARDS).mapToObj(this::merger).toList();
+    giveMergers(ROOM);
   }
 
-  private Merger merger(int shard) {
-    var settings = new Merger.Settings(shard, false, ROOM, 1 << 26);
+  /** Call it before the first pane. */
+  void giveMergers(int room) {
+    mergers = IntStream.range(0, SHARDS).mapToObj(shard -> merger(shard, room)).toList();
+  }
+
+  private Merger merger(int shard, int room) {
+    var settings = new Merger.Settings(shard, false, room, 1 << 26);
     return new Merger(compiled, settings, PublicationLedger.startingAt(FIRST_PANE_MS), 1, 0);
   }
 
