@@ -4,14 +4,18 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.Sources;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.Shortfall;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.bill.BillEdges;
+import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.gateway.log.RangeLoader;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.UnanswerableException;
@@ -105,12 +109,15 @@ public record BillFromResults(
             ? Long.MAX_VALUE
             : aggregates.stream().mapToLong(fewestEvents).max().orElseThrow();
     noteShortfalls(exact, stored, selected, fewestEvents);
+    if (!query.isInEventTime()) {
+      noteUnstatedDoubts(exact, stored);
+    }
     if (query.isInEventTime() && bill instanceof Bill.Composed composed) {
-      // No result has counted the late events that came after the newest one had closed.
-      long endMs = exact.publishedToMs();
-      var closed = new Stretch(bill.range().fromMs(), Math.min(bill.range().toMs(), endMs));
-      long closedMs = endMs + store.versions().scheduleAt(query, endMs - 1).latenessMs();
-      composed.countLateSince(kafka, closed, closedMs, stored);
+      for (Stretch closed : exact.covered()) {
+        long endMs = OldData.readFor(() -> exact.lateCountedToMs(closed));
+        long closedMs = endMs + store.versions().scheduleAt(query, endMs - 1).latenessMs();
+        composed.countLateSince(kafka, closed, closedMs, stored);
+      }
     }
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));
     for (Stretch gap : exact.gaps()) {
@@ -152,5 +159,36 @@ public record BillFromResults(
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
+  }
+
+  /** Results before job format 4 state no doubt about their cuts, so the cuts are asked. */
+  private void noteUnstatedDoubts(ExactSums exact, ExactTotals stored) {
+    Stretch range = bill.range();
+    if (exact.covered().get(0).fromMs() == range.fromMs()) {
+      noteUnstatedDoubt(range.fromMs(), range.fromMs(), stored);
+    }
+    if (exact.covered().get(exact.covered().size() - 1).toMs() == range.toMs()) {
+      noteUnstatedDoubt(history.windowBefore(range.toMs()), range.toMs(), stored);
+    }
+  }
+
+  private void noteUnstatedDoubt(long paneMs, long edgeMs, ExactTotals stored) {
+    Job job = history.jobAt(paneMs);
+    if (!job.rules().isBeforeFormat4() || !history.at(paneMs).byArrival()) {
+      return;
+    }
+    try {
+      new TimeRangeRecount(
+              kafka, history, job.queries().get(0), paneMs, paneMs + job.windowLengthMs())
+          .doubtAt(edgeMs, new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs())))
+          .forEach(stored::note);
+    } catch (SetupException e) {
+      stored.note(
+          new Shortfall(
+              ShortfallCause.UNCERTAIN_CUT,
+              Shortfall.UNKNOWN,
+              "The cut at %s cannot be checked. %s"
+                  .formatted(Instant.ofEpochMilli(edgeMs), e.getMessage())));
+    }
   }
 }

@@ -39,6 +39,7 @@ public final class ComposedWindowBill {
    * @param job the version under which they are read, which may be another
    * @param paneMs the classifier must be given the start of each event's pane of this length
    * @param splitsPanes whether a window begins or ends inside one of the version's own panes
+   * @param opensEventTime whether windows in event time open with it
    * @param closesEventTime whether windows in event time close with it, so that their late events
    *     may lie anywhere after it
    */
@@ -49,6 +50,7 @@ public final class ComposedWindowBill {
       Query query,
       long paneMs,
       boolean splitsPanes,
+      boolean opensEventTime,
       boolean closesEventTime,
       ExactTotals.Classifier classifier) {}
 
@@ -241,6 +243,7 @@ public final class ComposedWindowBill {
         columns.sumsIn(reading).orElseThrow(),
         inEventTime ? reading.job().windowLengthMs() : paneMs,
         splitsPanes,
+        inEventTime && holdsTheOpening,
         inEventTime && toMs >= windows.closeMs(),
         windows.classifier(reading));
   }

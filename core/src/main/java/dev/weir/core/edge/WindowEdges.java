@@ -90,12 +90,15 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
 
   /**
    * For a window in event time that draws on this run. It takes only its own events, so the cuts
-   * can keep some from it, but add none.
+   * can keep some from it, but add none. Those before its first cut seem too far ahead.
    */
   public WindowEdges inEventTime() {
     return isKnown()
         ? new WindowEdges(
-            byTimestamps, CutDoubt.NONE, new CutDoubt(0, end.after(), end.bySource()), sources)
+            byTimestamps,
+            new CutDoubt(start.before(), 0, start.bySource()),
+            new CutDoubt(0, end.after(), end.bySource()),
+            sources)
         : this;
   }
 

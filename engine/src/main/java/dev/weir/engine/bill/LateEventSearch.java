@@ -31,18 +31,18 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads the input from where a bill's last window closed to the log's end, and counts the events
- * whose own time is in the bill. All of those are late, wherever they lie, so it needs no cuts and
- * no node. Behind an open transaction it counts every event, since any may yet be committed.
+ * Reads the input on either side of a bill's panes, and counts the events whose own time is in the
+ * bill. None of those is in its sums, wherever it lies, so this needs no cuts and no node. Behind
+ * an open transaction it counts every event, since any may yet be committed.
  *
- * @param closedMs when the bill's last window had closed
+ * @param paneMs the nearest pane on that side, which it takes all those events to be in
  * @param newTotals gives empty totals with the bill's classifier
  */
 record LateEventSearch(
     KafkaSettings kafka,
     Admin admin,
     InputPartitions input,
-    long closedMs,
+    long paneMs,
     Supplier<ExactTotals> newTotals) {
 
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -51,9 +51,27 @@ record LateEventSearch(
   private record Tail(int partition, long from, long stable, long to) {}
 
   /** Adds what it finds after each partition's offset to a bill's totals. */
-  void addTo(ExactTotals bill, Map<Integer, Long> readTo, int threads) {
+  void addAfter(ExactTotals bill, Map<Integer, Long> readTo, int threads) {
+    add(bill, () -> tails(readTo), threads);
+  }
+
+  /** The same for so many offsets before each, which an uncertain cut may have put there. */
+  void addBefore(ExactTotals bill, Map<Integer, Long> readFrom, long offsets, int threads) {
+    add(bill, () -> tailsBefore(readFrom, offsets), threads);
+  }
+
+  private List<Tail> tailsBefore(Map<Integer, Long> ends, long offsets) {
+    Map<Integer, Long> starts = offsets(ends.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED);
+    List<Tail> tails = new ArrayList<>();
+    ends.forEach(
+        (p, end) -> tails.add(new Tail(p, Math.max(starts.get(p), end - offsets), end, end)));
+    tails.removeIf(tail -> tail.from >= tail.to);
+    return tails;
+  }
+
+  private void add(ExactTotals bill, Supplier<List<Tail>> where, int threads) {
     try {
-      RangeQueue<Tail> tails = RangeQueue.of(tails(readTo));
+      RangeQueue<Tail> tails = RangeQueue.of(where.get());
       tails.run(threads, () -> count(tails)).forEach(late -> late.forEach(bill::countLate));
     } catch (KafkaException e) {
       bill.note(
@@ -97,18 +115,22 @@ record LateEventSearch(
   private Map<Integer, Long> count(RangeQueue<Tail> tails) {
     Map<Integer, Long> late = new HashMap<>();
     ExactTotals found = newTotals.get();
-    Consumer<FetchedBatch> add = batch -> found.add(closedMs, batch);
+    Consumer<FetchedBatch> add = batch -> found.add(paneMs, batch);
     try (var committed = new BlockingBatchFetcher(kafka, input);
         var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, input)) {
       for (var next = tails.take(); next.isPresent(); next = tails.take()) {
         Tail tail = next.get();
-        long before = found.events(EventTiming.LATE);
+        long before = leftOut(found);
         found.beginPartition(tail.partition);
         committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
         uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);
-        late.put(tail.partition, found.events(EventTiming.LATE) - before);
+        late.put(tail.partition, leftOut(found) - before);
       }
     }
     return late;
+  }
+
+  private static long leftOut(ExactTotals found) {
+    return found.events(EventTiming.LATE) + found.events(EventTiming.AHEAD);
   }
 }

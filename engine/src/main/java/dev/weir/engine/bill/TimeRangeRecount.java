@@ -14,6 +14,7 @@ import dev.weir.core.loss.InputGaps;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.HeapShare;
@@ -47,6 +48,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -81,6 +83,9 @@ public final class TimeRangeRecount {
 
   private record Run(long fromMs, long toMs) {}
 
+  private record Opened(
+      Admin admin, JobTopicRangeReader reader, InputSource source, LogClock clock) {}
+
   private static final long PATIENCE_MS = 60_000;
 
   /** It waits for a window that is open now, but not for the future. */
@@ -112,7 +117,11 @@ public final class TimeRangeRecount {
   private final long toMs;
   private ExactTotals.Classifier classifier = ExactTotals.Classifier.ALL_ALIKE;
   private long patienceMs;
+  private boolean opensEventTime;
   private boolean closesEventTime;
+
+  /** By partition, the first offset that was read. */
+  private final Map<Integer, Long> readFrom = new ConcurrentHashMap<>();
 
   /** By partition, the offset after the last that was read. */
   private final Map<Integer, Long> readTo = new ConcurrentHashMap<>();
@@ -151,6 +160,7 @@ public final class TimeRangeRecount {
     paneMs = part.paneMs();
     classifier = part.classifier();
     patienceMs = longestWaitMs;
+    opensEventTime = part.opensEventTime();
     closesEventTime = part.closesEventTime();
   }
 
@@ -165,6 +175,32 @@ public final class TimeRangeRecount {
 
   /** The same for one part of a longer bill. */
   ExactTotals run(BillEdges edges) {
+    return withInput(input -> run(edges, input));
+  }
+
+  private ExactTotals run(BillEdges edges, Opened input) {
+    long startedMs = input.clock.nowMs();
+    ExactTotals totals = addUp(input.reader, input.source, input.clock);
+    if (awaitSchemas(totals, startedMs, input.clock)) {
+      totals = addUp(input.reader, input.source, input.clock);
+    }
+    edges.shortfalls(input.source, fromMs, toMs).forEach(totals::note);
+    long inDoubt = opensEventTime ? input.source.doubtAt(fromMs).before() : 0;
+    if (inDoubt > 0) {
+      search(input.admin, fromMs - paneMs).addBefore(totals, readFrom, inDoubt, MOST_THREADS);
+    }
+    if (closesEventTime) {
+      countLate(input.admin, readTo, totals);
+    }
+    return totals;
+  }
+
+  /** What the cuts say of one of a bill's edges. It reads no event. */
+  public List<Shortfall> doubtAt(long edgeMs, BillEdges edges) {
+    return withInput(input -> edges.shortfalls(input.source, edgeMs, edgeMs));
+  }
+
+  private <T> T withInput(Function<Opened, T> work) {
     try (Admin admin = kafka.admin();
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin, sources())) {
       requireEverySource();
@@ -187,14 +223,7 @@ public final class TimeRangeRecount {
                 HeapShare.CUTS.of(Runtime.getRuntime().maxMemory()),
                 new CompletableFuture<>());
         try (InputSource source = SourcesInput.open(setup, sources())) {
-          long startedMs = clock.nowMs();
-          ExactTotals totals = addUp(reader, source, clock);
-          totals = awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
-          edges.shortfalls(source, fromMs, toMs).forEach(totals::note);
-          if (closesEventTime) {
-            countLate(admin, readTo, totals);
-          }
-          return totals;
+          return work.apply(new Opened(admin, reader, source, clock));
         }
       } finally {
         ticking.abandon();
@@ -208,8 +237,11 @@ public final class TimeRangeRecount {
   void countLate(Admin admin, Map<Integer, Long> starts, ExactTotals totals) {
     Map<Integer, Long> wanted = new HashMap<>(starts);
     wanted.keySet().removeIf(p -> !Sources.has(sources(), job.sourceOf(p)));
-    new LateEventSearch(kafka, admin, history.partitions(), toMs, this::newTotals)
-        .addTo(totals, wanted, MOST_THREADS);
+    search(admin, toMs).addAfter(totals, wanted, MOST_THREADS);
+  }
+
+  private LateEventSearch search(Admin admin, long asPaneMs) {
+    return new LateEventSearch(kafka, admin, history.partitions(), asPaneMs, this::newTotals);
   }
 
   /** The set of those that it reads. No other can keep it from being exact. */
@@ -411,6 +443,7 @@ public final class TimeRangeRecount {
 
     @Override
     public void finish(long from, long to) {
+      readFrom.merge(inHand.partition(), from, Math::min);
       readTo.put(inHand.partition(), to);
       progress.add(0, inHand.toMs() - doneToMs);
     }

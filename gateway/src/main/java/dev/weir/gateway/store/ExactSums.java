@@ -160,13 +160,20 @@ public final class ExactSums {
   /** The events that the covered windows may lack. */
   public UnusedEvents unused() {
     return covered.stream()
-        .map(each -> lineage.unusedFor(each.fromMs, each.toMs))
+        .map(each -> lineage.unusedFor(each.fromMs, each.toMs, lateCountedToMs(each)))
         .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
-  /** The end of the newest result, in the range or after it. Some window must be covered. */
-  public long publishedToMs() {
-    return lineage.summedToMs().orElseThrow();
+  /**
+   * The position until which the windows after a covered stretch have counted its late events
+   * exactly. {@link #unused} has none from later ones.
+   */
+  public long lateCountedToMs(Stretch stretch) {
+    return lineage.versions().stream()
+        .flatMap(each -> each.facts().firstWithLateError(stretch.toMs).stream())
+        .findFirst()
+        .or(lineage::summedToMs)
+        .orElseThrow();
   }
 
   /** By time, the doubt about each end of the range that a covered window has. */

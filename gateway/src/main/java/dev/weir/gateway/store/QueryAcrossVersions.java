@@ -228,6 +228,11 @@ final class QueryAcrossVersions {
 
   /** The unused events that a range may lack. Any version may have counted them. */
   UnusedEvents unusedFor(long fromMs, long toMs) {
+    return unusedFor(fromMs, toMs, Long.MAX_VALUE);
+  }
+
+  /** The same without what windows from a position on have counted. */
+  UnusedEvents unusedFor(long fromMs, long toMs, long untilMs) {
     // A column that only some versions have has no upper bound anyway.
     List<SourceSubset> throughout =
         parts(fromMs, toMs).stream()
@@ -235,7 +240,7 @@ final class QueryAcrossVersions {
             .reduce((some, others) -> some.stream().filter(others::contains).toList())
             .orElse(List.of());
     return versions.stream()
-        .map(each -> each.facts().unusedFor(fromMs, toMs))
+        .map(each -> each.facts().unusedFor(fromMs, toMs, untilMs))
         .reduce(UnusedEvents.NONE, UnusedEvents::plus)
         .judgedBy(throughout);
   }

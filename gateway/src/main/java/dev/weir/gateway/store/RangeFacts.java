@@ -110,9 +110,11 @@ record RangeFacts(
    *
    * <p>In event time a window counts the late and wild events that came while it was the next to
    * close. A range may lack those that came during it, whose times may be wrong, and those that
-   * came at any time after it with times that may be in it.
+   * came after it with times that may be in it.
+   *
+   * @param untilMs the position of the first later window whose counts are not wanted
    */
-  UnusedEvents unusedFor(long fromMs, long toMs) {
+  UnusedEvents unusedFor(long fromMs, long toMs, long untilMs) {
     UnusedEvents own = counted(fromMs, toMs);
     if (!rules.query().isInEventTime() || fromMs == toMs) {
       return own;
@@ -120,9 +122,9 @@ record RangeFacts(
     long latenessMs = rules.schedule().latenessMs();
     UnusedEvents during = counted(fromMs - latenessMs - windowMs() + 1, toMs - latenessMs);
     UnusedEvents after =
-        periods.summaries(toMs - latenessMs, Long.MAX_VALUE).stream()
+        periods.summaries(toMs - latenessMs, untilMs).stream()
             .filter(quarter -> quarter.counted().mayHaveLateEventsOf(fromMs, toMs))
-            .flatMap(quarter -> countedSince(quarter, toMs - latenessMs))
+            .flatMap(quarter -> countedIn(quarter, toMs - latenessMs, untilMs))
             .filter(events -> events.mayHaveLateEventsOf(fromMs, toMs))
             .map(WindowEvents::unused)
             .reduce(UnusedEvents.NONE, UnusedEvents::plus);
@@ -132,15 +134,28 @@ record RangeFacts(
         .plus(after.onlyLate());
   }
 
+  /** The first window from a position on whose count of late events is only an estimate. */
+  Optional<Long> firstWithLateError(long fromMs) {
+    return periods.summaries(fromMs, Long.MAX_VALUE).stream()
+        .filter(quarter -> quarter.counted().unused().lateError() > 0)
+        .flatMap(
+            quarter ->
+                inDetail(quarter)
+                    .map(
+                        its ->
+                            its.windows(fromMs, Long.MAX_VALUE).stream()
+                                .flatMap(List::stream)
+                                .filter(entry -> entry.events().unused().lateError() > 0)
+                                .map(WindowIndexEntry::positionMs))
+                    .orElse(Stream.of(Math.max(fromMs, quarter.firstMs()))))
+        .findFirst();
+  }
+
   /** Recent late events are told apart by window, and older ones by quarter. */
-  private Stream<WindowEvents> countedSince(QuarterSummary quarter, long fromMs) {
+  private Stream<WindowEvents> countedIn(QuarterSummary quarter, long fromMs, long toMs) {
     Optional<QuarterHourSums> detail =
-        periods.isOld(quarter.startMs())
-            ? divided(quarter, fromMs, Long.MAX_VALUE)
-            : inDetail(quarter);
-    return detail
-        .map(its -> its.events(fromMs, Long.MAX_VALUE))
-        .orElse(Stream.of(quarter.counted()));
+        periods.isOld(quarter.startMs()) ? divided(quarter, fromMs, toMs) : inDetail(quarter);
+    return detail.map(its -> its.events(fromMs, toMs)).orElse(Stream.of(quarter.counted()));
   }
 
   /** What the windows that start in a range have counted. */

@@ -159,6 +159,52 @@ class LateEventsIT {
     }
   }
 
+  @Test
+  void aBillCountsLateEventsThatCameWhileNoReaderRan() throws Exception {
+    try (Site site = new Site(folder, "2s", JOB);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode("--roles", "merger");
+      ChildProcess reader = site.startNode("--roles", "reader");
+      List<WindowSummary> windows =
+          site.awaitWindows(all -> !all.isEmpty() && all.get(all.size() - 1).reasons().isEmpty());
+      long windowMs = windows.get(windows.size() - 1).windowStart();
+      reader.kill();
+
+      send(site, producer, windowMs);
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
+          .contains("20 events are left out");
+    }
+  }
+
+  @Test
+  void eventsThatMissedCutsPutBeforeTheirWindowOpenedFlagItAndRefuseItsBill() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(all -> !all.isEmpty());
+      node.kill();
+      long windowMs =
+          (System.currentTimeMillis() + 6000) / Site.WINDOW_MS * Site.WINDOW_MS + Site.WINDOW_MS;
+      await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > windowMs);
+
+      String punctual = "{\"shop\":\"a\",\"sold\":" + windowMs + "}";
+      producer
+          .send(new ProducerRecord<>(site.input(), 0, windowMs - 120_000, null, punctual))
+          .get();
+      site.startNode("--roles", "reader,merger");
+
+      assertThat(site.awaitWindowsPast(windowMs))
+          .filteredOn(window -> window.reasons().contains("uncertain_cut"))
+          .map(WindowSummary::windowStart)
+          .contains(windowMs);
+      assertRefused(site, windowMs, windowMs + 1, "1 events are left out");
+    }
+  }
+
   /** Gives the start of a window that has been published whole. */
   private long start(Site site, String stamps) throws Exception {
     site.createInput(1, stamps);

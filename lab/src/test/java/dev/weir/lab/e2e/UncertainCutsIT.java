@@ -48,6 +48,32 @@ class UncertainCutsIT {
   }
 
   @Test
+  void aBillOfFormat3AsksTheCutsForTheDoubtThatItsResultsDoNotState() throws Exception {
+    try (Site site = new Site(folder, "30s");
+        var producer = Impressions.producer(Map.of());
+        var writer = site.kafka().producer(Map.of())) {
+      start(site).node.kill();
+      JobManifest first = JobManifest.read(site.kafka(), site.topics()).orElseThrow();
+      long fromMs = nextBoundaryMs() + Site.WINDOW_MS;
+      JobManifest older = first.next(first.jobFile(), fromMs, 3, true);
+      writer.send(older.toRecord(older.job())).get();
+      long toMs = fromMs + Site.WINDOW_MS;
+      Wait.untilTime(toMs + 1000);
+      send(producer, site, 100, fromMs);
+      site.startNode();
+      site.awaitWindowsPast(toMs);
+
+      var bill =
+          site.start(
+              "bill", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs);
+      assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
+      assertThat(bill.output())
+          .contains("--accept uncertain_cut")
+          .doesNotContain("Reading the input from");
+    }
+  }
+
+  @Test
   void norAreTheyInEventTime() throws Exception {
     String byRecordTime =
         JobFile.defaultText().replace("TUMBLE(", "TUMBLE(record_time, ") + "\nlateness: 2s\n";
