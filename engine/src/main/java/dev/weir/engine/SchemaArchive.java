@@ -35,7 +35,8 @@ public final class SchemaArchive implements AutoCloseable {
   private static final Duration CHECK_EVERY = Duration.ofSeconds(5);
 
   private static final RecordSink RESTORING =
-      RecordSink.of(record -> SavedSchema.parse(record.value()).ifPresent(SavedSchema::restore));
+      RecordSink.of(record -> SavedSchema.parse(record.value()).ifPresent(SavedSchema::restore))
+          .mending();
 
   private final KafkaSettings kafka;
   private final Supplier<JobHistory> history;

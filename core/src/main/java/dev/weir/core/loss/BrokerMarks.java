@@ -47,6 +47,11 @@ public record BrokerMarks(Map<Integer, Mark> byBroker, int fewestInSync) {
     return mayHaveRestarted.size() < Math.min(fewestInSync, inSync.size());
   }
 
+  /** Allows for a time that nobody watched, in which as few as these may have been in sync. */
+  public BrokerMarks withAsFewAs(int inSync) {
+    return new BrokerMarks(byBroker, Math.min(fewestInSync, inSync));
+  }
+
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION);
     out.list(

@@ -3,6 +3,7 @@ package dev.weir.core.loss;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,6 +19,13 @@ public final class RecordedGaps {
     InputDoubt.Entry.parse(record)
         .ifPresent(
             entry -> isAccepted.merge(entry.doubt(), entry.isAccepted(), Boolean::logicalOr));
+  }
+
+  /** Each doubt, accepted or not. */
+  public List<InputDoubt.Entry> entries() {
+    return isAccepted.entrySet().stream()
+        .map(each -> new InputDoubt.Entry(each.getKey(), each.getValue()))
+        .toList();
   }
 
   /** Its doubts come oldest first. */

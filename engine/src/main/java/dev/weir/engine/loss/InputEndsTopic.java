@@ -18,6 +18,7 @@ import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicFollower.Lane;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,9 @@ final class InputEndsTopic implements AutoCloseable {
   /** Only the last record of ends is needed, but it may be junk, or from a node that was behind. */
   private static final int RECENT_RECORDS = 50;
 
+  /** With an offset, the key of a record which says that a doubt stands in for a damaged one. */
+  private static final String REPLACED = "replaced ";
+
   private final KafkaSettings kafka;
   private final TopicPartition ofEnds;
   private final TopicPartition ofFindings;
@@ -55,6 +59,11 @@ final class InputEndsTopic implements AutoCloseable {
   private InputEnds savedEnds = InputEnds.NONE;
   private InputEnds ends = InputEnds.NONE;
   private BrokerMarks marks = BrokerMarks.NONE;
+  private boolean isBlank = true;
+
+  // The keys that would replace the findings that no replica can give, and those that are saved.
+  private final Set<String> damaged = new HashSet<>();
+  private final Set<String> replaced = new HashSet<>();
 
   InputEndsTopic(KafkaSettings kafka, TopicNames topics) {
     this.kafka = kafka;
@@ -67,12 +76,50 @@ final class InputEndsTopic implements AutoCloseable {
     try (var reader = new TopicReader(kafka, IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
       if (reader.partitionsOf(ofEnds.topic()).contains(ofFindings)) {
         long end = reader.end(ofEnds);
+        isBlank = end == 0;
         reader.readRange(ofEnds, Math.max(0, end - RECENT_RECORDS), end, RecordSink.of(this::take));
         // A finding is saved before the ends that replace its evidence, and must be known with
         // them.
-        reader.readRange(ofFindings, 0, reader.end(ofFindings), RecordSink.of(this::take));
+        reader.readRange(
+            ofFindings,
+            0,
+            reader.end(ofFindings),
+            RecordSink.of(this::take)
+                .withTombstones()
+                .mending()
+                .whenPassedOver((any, offset) -> damaged.add(REPLACED + offset)));
       }
     }
+  }
+
+  /** Whether it had no ends at all, or did not exist, when it was last read. */
+  boolean isBlank() {
+    return isBlank;
+  }
+
+  /** Whether a finding is damaged on every replica, and no doubt stands in for it yet. */
+  boolean lacksAFinding() {
+    return !replaced.containsAll(damaged);
+  }
+
+  /** Saves a doubt that stands in for all the findings that it has lost. */
+  void replaceLostFindings(InputDoubt doubt) {
+    save(new InputDoubt.Entry(doubt, false));
+    damaged.forEach(key -> await(send(ofFindings, key, new byte[0])));
+    replaced.addAll(damaged);
+    await(send(ofEnds, "ends", ends.toBytes()));
+    isBlank = false;
+  }
+
+  /** Saves all that it knows in a topic that was deleted and created again. */
+  void saveAgain() {
+    losses().forEach(this::save);
+    recorded.entries().forEach(this::save);
+    marks = BrokerMarks.NONE;
+    damaged.clear();
+    replaced.clear();
+    news.forEach(Inbox::close);
+    news = List.of();
   }
 
   /** Takes in what others save, for so long. */
@@ -82,7 +129,12 @@ final class InputEndsTopic implements AutoCloseable {
       news =
           List.of(
               new Inbox(kafka, Lane.CONTROL, ofEnds, recent),
-              new Inbox(kafka, Lane.CONTROL, ofFindings, FollowFrom.BEGINNING));
+              new Inbox(
+                  kafka,
+                  Lane.CONTROL,
+                  ofFindings,
+                  FollowFrom.BEGINNING,
+                  RecordSink.Damage.MEND_OR_PASS_OVER));
     }
     WorkerThread.rest(time.toMillis());
     news.forEach(inbox -> inbox.take(0).forEach(this::take));
@@ -92,7 +144,11 @@ final class InputEndsTopic implements AutoCloseable {
   private void take(ConsumerRecord<byte[], byte[]> record) {
     if (record.partition() == ofEnds.partition()) {
       InputEnds.parse(record.value()).ifPresent(this::takeSaved);
-    } else {
+    } else if (record.value() != null) {
+      String key = record.key() == null ? "" : new String(record.key(), UTF_8);
+      if (key.startsWith(REPLACED)) {
+        replaced.add(key);
+      }
       recorded.take(record.value());
       marks = BrokerMarks.parse(record.value()).orElse(marks);
     }

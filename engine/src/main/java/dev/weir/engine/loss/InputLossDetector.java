@@ -100,6 +100,11 @@ final class InputLossDetector implements AutoCloseable {
   private long awakeSinceNs = steppedNs;
   private long refreshedNs = steppedNs;
 
+  // A process that is cut off from the brokers runs on, but cannot see who falls out of sync.
+  private int metadataVersion;
+  private long heardNs = steppedNs;
+  private long hearingSinceNs = steppedNs;
+
   /** It spends at most {@code patience} on a question, and as much on narrowing doubts. */
   InputLossDetector(
       KafkaSettings kafka,
@@ -135,6 +140,10 @@ final class InputLossDetector implements AutoCloseable {
         });
     uptimes.keep(inSync(leaders.keySet()));
     noteAwake();
+    if (System.nanoTime() - refreshedNs > REFRESH.toNanos()) {
+      refreshedNs = System.nanoTime();
+      brokers.refresh(); // Nothing else would show a new partition, or who is in sync.
+    }
   }
 
   /** See {@link BrokerMarker#renew}. */
@@ -146,16 +155,17 @@ final class InputLossDetector implements AutoCloseable {
     long nowNs = System.nanoTime();
     awakeSinceNs = nowNs - steppedNs > ASLEEP.toNanos() ? nowNs : awakeSinceNs;
     steppedNs = nowNs;
+    hearingSinceNs = nowNs - heardNs > ASLEEP.toNanos() ? nowNs : hearingSinceNs;
+    if (metadataVersion != brokers.metadataVersion()) {
+      metadataVersion = brokers.metadataVersion();
+      heardNs = nowNs;
+    }
   }
 
   /** Partitions whose leaders do not answer soon are left for the next look. */
   Finding look(InputEndsTopic saved) {
     InputEnds known = saved.ends();
     witness(known);
-    if (System.nanoTime() - refreshedNs > REFRESH.toNanos()) {
-      refreshedNs = System.nanoTime();
-      brokers.refresh(); // Nothing else would show a new partition, or who is in sync.
-    }
     String topicId =
         leaders.values().stream().map(Leader::topicId).findAny().orElse(known.topicId());
     Map<Integer, End> before = topicId.equals(known.topicId()) ? known.byPartition() : Map.of();
@@ -216,7 +226,7 @@ final class InputLossDetector implements AutoCloseable {
     noteAwake();
     // A process that was watching knows better than the marks who was in sync.
     BrokerMarks marks =
-        succeeded.values().stream().allMatch(this::wasAwake) ? BrokerMarks.NONE : saved;
+        succeeded.values().stream().allMatch(this::sawWhoWasInSync) ? BrokerMarks.NONE : saved;
     Predicate<Mark> isFound = marker.find(marks, foundNs.orElse(0));
     Map<Integer, LeaderChange> changes = new HashMap<>();
     succeeded.forEach(
@@ -233,16 +243,23 @@ final class InputLossDetector implements AutoCloseable {
     Found found = successors.get(partition);
     List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
     long watchedNs = watchedNs(old);
+    Durability settings = durability.get();
+    List<Node> stayedUp =
+        inSync.stream()
+            .filter(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs()))
+            .toList();
+    // Unseen, those that stayed up may all have fallen behind, and one been elected by force.
+    boolean oneHadEveryEvent =
+        sawWhoWasInSync(old) || inSync.size() - stayedUp.size() < settings.fewestCopies();
     var witness =
         new Witness(
-            wasAwake(old),
+            couldVouch(partition, old),
             inSync.stream().anyMatch(replica -> replica.id() == leader.node().id()),
-            leader.inSync().stream()
-                    .filter(inSync::contains)
-                    .anyMatch(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs()))
-                || marks.showThatAReplicaStayedUp(
-                    old.watchedMs(), leader.inSync().stream().map(Node::id).toList(), isFound));
-    Durability settings = durability.get();
+            (oneHadEveryEvent && leader.inSync().stream().anyMatch(stayedUp::contains))
+                || marks
+                    .withAsFewAs(settings.fewestCopies())
+                    .showThatAReplicaStayedUp(
+                        old.watchedMs(), leader.inSync().stream().map(Node::id).toList(), isFound));
     // Within one epoch, new events can hide the loss even of those that were seen.
     boolean mayHideLoss = old.leaderEpoch() == leader.epoch() && !settings.isFlushed();
     return new LeaderChange(
@@ -272,7 +289,7 @@ final class InputLossDetector implements AutoCloseable {
     Durability settings = durability.get();
     var witness =
         new Witness(
-            wasAwake(old),
+            couldVouch(partition, old),
             !inSync.isEmpty() && !settings.allowsUnclean(),
             inSync.stream().anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
     return new LeaderChange(
@@ -285,6 +302,18 @@ final class InputLossDetector implements AutoCloseable {
 
   private boolean wasAwake(End since) {
     return awakeSinceNs - watchedNs(since) <= 0;
+  }
+
+  private boolean sawWhoWasInSync(End since) {
+    return wasAwake(since) && hearingSinceNs - watchedNs(since) <= 0;
+  }
+
+  /** Silence is as bad as sleep where Kafka itself may elect a replica that fell behind in it. */
+  private boolean couldVouch(int partition, End since) {
+    boolean mayElectAnother =
+        durability.get().allowsUnclean()
+            && wereInSync.getOrDefault(partition, List.of()).size() > 1;
+    return mayElectAnother ? sawWhoWasInSync(since) : wasAwake(since);
   }
 
   private long watchedNs(End end) {

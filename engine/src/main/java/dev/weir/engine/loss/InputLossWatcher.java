@@ -55,6 +55,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final BooleanSupplier savesEnds;
   private final RestoreWatcher restores;
   private final InputEndsTopic topic;
+  private final LostFindings lostFindings;
+  private final TopicRecreation recreation;
   private final InputLossDetector detector;
 
   private boolean hasCaughtUp;
@@ -83,6 +85,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     this.restores = restores;
     this.savesEnds = savesEnds;
     topic = new InputEndsTopic(context.kafka(), context.topics().ofSource(source));
+    lostFindings = new LostFindings(context.kafka(), context.admin(), source);
+    recreation =
+        new TopicRecreation(context.admin(), context.topics().ofSource(source).inputEnds());
     detector =
         new InputLossDetector(
             context.kafka(),
@@ -124,8 +129,16 @@ public final class InputLossWatcher implements WorkerThread.Task {
     try {
       if (!hasCaughtUp) {
         topic.catchUp();
+        lostFindings
+            .doubt(topic, context.history(), context.clock()::nowMs)
+            .ifPresent(
+                doubt -> {
+                  topic.replaceLostFindings(doubt);
+                  report(doubt);
+                });
         hasCaughtUp = true;
       }
+      recreation.check(topic::saveAgain);
       boolean isUnsure = !hasLooked || !suspected.isEmpty() || coming.isPresent();
       if (isUnsure || savesEnds.getAsBoolean() || isStale()) {
         look();
@@ -218,13 +231,15 @@ public final class InputLossWatcher implements WorkerThread.Task {
     List<InputDoubt> doubts = detector.narrowDoubts(finding);
     topic.save(finding, doubts);
     forgetAnswered(finding);
-    for (InputDoubt doubt : doubts) {
-      LOG.error(
-          "The time {} is in doubt: {}. {}",
-          doubt,
-          InputDoubt.CAUSE,
-          doubt.advice(context.kafka().bootstrap(), context.topics().namespace()));
-    }
+    doubts.forEach(this::report);
+  }
+
+  private void report(InputDoubt doubt) {
+    LOG.error(
+        "The time {} is in doubt: {}. {}",
+        doubt,
+        InputDoubt.CAUSE,
+        doubt.advice(context.kafka().bootstrap(), context.topics().namespace()));
   }
 
   private void report(InputLoss loss) {

@@ -7,6 +7,7 @@ import dev.weir.core.loss.InputLoss;
 import dev.weir.core.loss.LeaderChange;
 import dev.weir.engine.Durability;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossDetector.Finding;
 import dev.weir.kafka.KafkaSettings;
@@ -14,8 +15,10 @@ import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -31,6 +34,7 @@ final class SourceInspection implements AutoCloseable {
   private final Duration patience;
   private final InputEndsTopic topic;
   private final InputLossDetector detector;
+  private final Supplier<Optional<InputDoubt>> forgotten;
 
   SourceInspection(
       KafkaSettings kafka,
@@ -43,7 +47,10 @@ final class SourceInspection implements AutoCloseable {
     input = job.topics().get(source);
     var durability =
         Durability.of(InputSettingsWatcher.settingsOf(admin, input, new DescribeConfigsOptions()));
-    topic = new InputEndsTopic(kafka, new TopicNames(job.namespace()).ofSource(source));
+    var topics = new TopicNames(job.namespace());
+    topic = new InputEndsTopic(kafka, topics.ofSource(source));
+    var lost = new LostFindings(kafka, admin, source);
+    forgotten = () -> lost.doubt(topic, () -> JobHistory.read(kafka, topics).orElseThrow(), clock);
     detector =
         new InputLossDetector(kafka, admin, input, () -> durability, clock, patience.dividedBy(2));
   }
@@ -58,7 +65,8 @@ final class SourceInspection implements AutoCloseable {
     return new InputGaps(
         losses,
         InputDoubt.joined(
-            Stream.concat(topic.doubts().stream(), found.stream())
+            Stream.of(forgotten.get().stream().toList(), topic.doubts(), found)
+                .flatMap(List::stream)
                 .filter(doubt -> doubt.touches(fromMs, toMs))
                 .toList()));
   }
@@ -66,6 +74,7 @@ final class SourceInspection implements AutoCloseable {
   /** Accepts, whole, each doubt that has any time in [fromMs, toMs), and gives those. */
   List<InputDoubt> accept(long fromMs, long toMs) {
     Finding finding = look(fromMs, toMs);
+    forgotten.get().ifPresent(topic::replaceLostFindings);
     if (mayTouch(finding, fromMs, toMs)) {
       topic.save(finding, detector.narrowDoubts(finding));
     }

@@ -89,7 +89,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
           partition,
           from,
           to,
-          RecordSink.of(record -> hasEnough.set(!wantsMore.test(record))),
+          RecordSink.of(record -> hasEnough.set(!wantsMore.test(record))).mending(),
           hasEnough::get);
     }
   }

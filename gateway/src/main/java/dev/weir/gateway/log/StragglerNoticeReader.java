@@ -38,10 +38,17 @@ final class StragglerNoticeReader implements AutoCloseable {
     if (news == null) {
       try (TopicReader reader = new TopicReader(kafka)) {
         if (reader.partitionsOf(partition.topic()).contains(partition)) {
-          reader.readRange(partition, 0, reader.end(partition), RecordSink.of(this::take));
+          reader.readRange(
+              partition, 0, reader.end(partition), RecordSink.of(this::take).mending());
         }
       }
-      news = new Inbox(kafka, TopicFollower.Lane.CONTROL, partition, FollowFrom.BEGINNING);
+      news =
+          new Inbox(
+              kafka,
+              TopicFollower.Lane.CONTROL,
+              partition,
+              FollowFrom.BEGINNING,
+              RecordSink.Damage.MEND_OR_PASS_OVER);
     }
     try {
       news.take(0).forEach(this::take);

@@ -22,6 +22,7 @@ public final class Inbox implements AutoCloseable {
   private static final int OVERHEAD_BYTES = 200;
 
   private final KafkaSettings kafka;
+  private final RecordSink sink;
   private final Map<TopicPartition, TopicFollower.Following> following = new HashMap<>();
   private Set<TopicPartition> paused = Set.of();
   private List<ConsumerRecord<byte[], byte[]>> waiting = new ArrayList<>();
@@ -30,16 +31,24 @@ public final class Inbox implements AutoCloseable {
 
   public Inbox(
       KafkaSettings kafka, TopicFollower.Lane lane, TopicPartition partition, FollowFrom from) {
+    this(kafka, lane, partition, from, RecordSink.Damage.PASS_OVER);
+  }
+
+  public Inbox(
+      KafkaSettings kafka,
+      TopicFollower.Lane lane,
+      TopicPartition partition,
+      FollowFrom from,
+      RecordSink.Damage damage) {
     this.kafka = kafka;
+    sink = RecordSink.of(this::add).onDamage(damage);
     follow(lane, partition, from);
   }
 
   /** Adds a partition that it does not follow yet. */
   public synchronized void follow(
       TopicFollower.Lane lane, TopicPartition partition, FollowFrom from) {
-    following.put(
-        partition,
-        TopicFollower.follow(kafka, lane, partition, from, RecordSink.of(this::add), this::fail));
+    following.put(partition, TopicFollower.follow(kafka, lane, partition, from, sink, this::fail));
   }
 
   /** Stops fetching these partitions, and goes on with all others. */

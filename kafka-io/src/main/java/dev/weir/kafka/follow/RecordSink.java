@@ -48,6 +48,11 @@ public record RecordSink(
     return new RecordSink(onRecord, isUnusable, onPassedOver, rule);
   }
 
+  /** For records that no later one stands in for. */
+  public RecordSink mending() {
+    return onDamage(Damage.MEND_OR_PASS_OVER);
+  }
+
   void take(ConsumerRecord<byte[], byte[]> record) {
     if (isUnusable.test(record)) {
       onPassedOver.accept(TopicReader.partitionOf(record), record.offset());

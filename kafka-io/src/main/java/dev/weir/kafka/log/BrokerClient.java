@@ -188,6 +188,11 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.topicIds().getOrDefault(name, Uuid.ZERO_UUID);
   }
 
+  /** Grows with each answer that brings metadata. */
+  public int metadataVersion() {
+    return metadata.updateVersion();
+  }
+
   /** A partition's leader. If none is known, this starts a metadata refresh. */
   public Optional<Leader> leaderOf(int partition) {
     return leaderOf(partitions.at(partition));

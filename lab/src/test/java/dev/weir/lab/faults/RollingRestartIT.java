@@ -7,8 +7,11 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.core.loss.InputGaps;
 import dev.weir.lab.faults.rig.FaultableHost;
+import dev.weir.lab.faults.rig.TopicAdmin;
+import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.ElectionType;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,43 @@ class RollingRestartIT {
       brokers.forEach(FaultableHost::kill);
       job.cluster.startBrokers();
       assertThat(job.gaps().doubts()).as("once all have restarted unwatched").isNotEmpty();
+    }
+  }
+
+  @Test
+  void itIsIfTheOneThatRestartsMayHaveBeenAloneInSyncUnseen(@TempDir Path folder) throws Exception {
+    try (var job = new WatchedJob(folder, 3, false)) {
+      List<FaultableHost> brokers = job.cluster.brokers();
+      set(job, "min.insync.replicas", "1");
+      job.startNode();
+      job.awaitMarks();
+
+      job.node.kill();
+      brokers.get(0).stop();
+      rejoin(job, brokers.get(0));
+      assertThat(job.gaps().doubts()).as("with no node").isNotEmpty();
+
+      set(job, "unclean.leader.election.enable", "true");
+      WatchedJob.acceptAll(job.cluster.kafka());
+      job.startNode();
+      job.awaitWatchPast(System.currentTimeMillis() + WINDOW_MS);
+      brokers.forEach(FaultableHost::pause);
+      long silentMs = System.currentTimeMillis();
+      Wait.untilTime(silentMs + 10_000);
+      brokers.get(1).kill();
+      brokers.get(0).resume();
+      brokers.get(2).resume();
+      rejoin(job, brokers.get(1));
+      job.awaitWatchPast(System.currentTimeMillis());
+      assertThat(job.gaps().isInDoubt(silentMs + 5000, silentMs + 5001))
+          .as("with a node that heard nothing")
+          .isTrue();
+    }
+  }
+
+  private static void set(WatchedJob job, String setting, String value) {
+    try (TopicAdmin admin = new TopicAdmin(job.cluster.kafka())) {
+      admin.set(WatchedJob.INPUT, Map.of(setting, value));
     }
   }
 

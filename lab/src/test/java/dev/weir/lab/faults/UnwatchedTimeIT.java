@@ -2,12 +2,16 @@ package dev.weir.lab.faults;
 
 import static dev.weir.lab.faults.WatchedJob.INPUT;
 import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.lab.faults.rig.Wait;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,5 +115,58 @@ class UnwatchedTimeIT {
       assertThat(job.gaps()).isEqualTo(InputGaps.NONE);
       assertThat(job.bill(firstMs, lastMs + WINDOW_MS)).isEqualTo(3);
     }
+  }
+
+  @Test
+  void aDoubtOutlivesItsTopicWhetherOrNotANodeKnowsIt() throws Exception {
+    try (var job = WatchedJob.onALoneBroker(folder, false)) {
+      long windowMs = restartUnwatched(job);
+      InputGaps recorded = job.gaps();
+
+      job.deleteInputEnds();
+      await().atMost(WatchedJob.PATIENCE).ignoreExceptions().until(job::gaps, recorded::equals);
+      job.node.kill();
+      job.deleteInputEnds();
+      assertThat(job.refusal(windowMs)).contains("in doubt");
+      job.startNode();
+      job.runCommandIn(job.refusal(windowMs));
+      assertThat(job.bill(windowMs)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aDoubtThatIsDamagedOnEveryReplicaStopsBillsUntilItIsAccepted() throws Exception {
+    try (var job = WatchedJob.onALoneBroker(folder, false)) {
+      long windowMs = restartUnwatched(job);
+      job.node.kill();
+
+      try (var files =
+          Files.find(
+              folder,
+              9,
+              (path, any) -> path.endsWith("weir.input-ends-1/" + "0".repeat(20) + ".log"))) {
+        Path log = files.findAny().orElseThrow();
+        Files.writeString(
+            log,
+            Files.readString(log, ISO_8859_1).replace("doubt", "d?ubt"),
+            ISO_8859_1,
+            StandardOpenOption.WRITE);
+      }
+
+      job.runCommandIn(job.refusal(windowMs));
+      assertThat(job.bill(windowMs)).isEqualTo(1);
+    }
+  }
+
+  /** Gives a window that is in a recorded doubt. */
+  private static long restartUnwatched(WatchedJob job) {
+    job.startNode();
+    job.node.kill();
+    long windowMs = job.send();
+    job.broker.kill();
+    job.cluster.startBrokers();
+    job.startNode();
+    job.awaitResult(windowMs);
+    return windowMs;
   }
 }

@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 
 /** The pacing job on one node and on brokers of its own, for tests of what is in doubt. */
 final class WatchedJob implements AutoCloseable {
@@ -147,6 +148,23 @@ final class WatchedJob implements AutoCloseable {
         ChildProcess.start(InstallDirectory.weir(words), folder.resolve("accept.log"))) {
       assertThat(accept.awaitExit(PATIENCE)).as(accept::output).isZero();
       assertThat(accept.output()).contains("Accepted");
+    }
+  }
+
+  void deleteInputEnds() {
+    try (Admin admin = cluster.kafka().admin()) {
+      var names = List.of(TOPICS.inputEnds());
+      Uuid id =
+          KafkaFutures.await(admin.describeTopics(names).allTopicNames())
+              .get(names.get(0))
+              .topicId();
+      KafkaFutures.await(admin.deleteTopics(names).all());
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  admin.listTopics().listings().get().stream()
+                      .noneMatch(topic -> topic.topicId().equals(id)));
     }
   }
 
