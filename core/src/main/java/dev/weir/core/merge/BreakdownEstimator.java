@@ -184,11 +184,13 @@ final class BreakdownEstimator {
     Function<List<String>, HorvitzThompsonEstimator> estimatorOf =
         labels ->
             labels.isEmpty() ? unnamed : byLabels.computeIfAbsent(labels, newPart).estimators[s];
+    double inOtherShares = 0;
     for (StratumSums stratum : group.strata()) {
       if (group.addsTo(stratum, s)) {
         BreakdownRowReservoir reservoir = stratum.rows(source.division());
         reach = Math.max(reach, reservoir.threshold());
         reservoir.addTo(estimatorOf);
+        inOtherShares += reservoir.valuePassedOver();
         if (skippedEvents.events() > 0) {
           reservoir.addTo(labels -> all);
         }
@@ -198,7 +200,7 @@ final class BreakdownEstimator {
     for (Part part : byLabels.values()) {
       kept += part.estimators[s].value();
     }
-    double rowless = Math.max(0, whole.most() - kept);
+    double rowless = Math.max(0, whole.most() - kept - inOtherShares);
     unassigned[s] += unnamed.value() + rowless;
     double worstReach = Math.max(reach, 2 * whole.largestReach() / skippedEvents.leastKeep());
     double escaped =

@@ -14,19 +14,45 @@ import java.util.Map;
  */
 public final class QueryGroupShare {
 
+  /** The names whose hash leaves a remainder. */
+  public record Residue(int remainder, int divisor) {
+    public static final Residue ALL = new Residue(0, 1);
+
+    public List<Residue> halves() {
+      return List.of(
+          new Residue(remainder, 2 * divisor), new Residue(remainder + divisor, 2 * divisor));
+    }
+
+    boolean has(List<String> values) {
+      // Not the hash that chose the shard, which could put all its groups in one share.
+      long hash = Hashing.komihash5_0().hashCharsToLong(String.join(SEPARATOR, values));
+      return Math.floorMod(hash, divisor) == remainder;
+    }
+  }
+
   /** Half a surrogate pair, which no name has. */
   private static final String SEPARATOR = "\uD800";
 
   private final int query;
-  private final int share;
-  private final int shares;
+  private final Residue ofWholes;
+  private final Residue ofLabels;
   private final Map<String, Stratum> representatives = new HashMap<>();
 
-  /** An instance serves one {@link WindowSums}. Queries and shares are numbered from 0. */
-  public QueryGroupShare(int query, int share, int shares) {
+  /**
+   * An instance serves one {@link WindowSums}.
+   *
+   * @param ofWholes chooses by a group's values that are part of the stratum
+   * @param ofLabels chooses by its other values, which only a breakdown has
+   */
+  public QueryGroupShare(int query, Residue ofWholes, Residue ofLabels) {
     this.query = query;
-    this.share = share;
-    this.shares = shares;
+    this.ofWholes = ofWholes;
+    this.ofLabels = ofLabels;
+  }
+
+  /** What has no labels might be any group's, and so is in every share. */
+  boolean hasLabels(List<String> labels) {
+    return labels.isEmpty() || ofLabels.has(labels);
   }
 
   boolean has(StratumToGroupCache.Member member) {
@@ -35,9 +61,7 @@ public final class QueryGroupShare {
 
   /** The same for a group of any query, given with null for each field outside the stratum. */
   boolean has(int ofQuery, List<String> group) {
-    // Not the hash that chose the shard, which could put all its groups in one share.
-    long hash = Hashing.komihash5_0().hashCharsToLong(String.join(SEPARATOR, group));
-    return ofQuery == query && Math.floorMod(hash, shares) == share;
+    return ofQuery == query && ofWholes.has(group);
   }
 
   /** The stratum that has the sums for this one and its like, which is the first of them. */

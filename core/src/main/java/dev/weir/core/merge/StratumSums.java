@@ -9,6 +9,8 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.PlainSums;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** The sums of one stratum of a window's {@linkplain WindowStrata head}, over all partitions. */
 public final class StratumSums {
@@ -80,16 +82,17 @@ public final class StratumSums {
    * Adds a reader's cell.
    *
    * @param place the partial's index among those of the window
+   * @param wantedLabels null for all
    */
-  void add(WireReader cell, Partial partial, int place) {
+  void add(WireReader cell, Partial partial, int place, Predicate<List<String>> wantedLabels) {
     for (RatioEstimator estimator : estimators) {
       estimator.add(cell);
     }
     for (BreakdownRowReservoir reservoir : rows) {
-      reservoir.add(cell);
+      reservoir.add(cell, wantedLabels);
     }
     for (MinMaxTable table : extremes) {
-      table.merge(cell);
+      table.merge(cell, wantedLabels);
     }
     locate(cell.integer(), (double) cell.number(), cell, partial, place);
   }

@@ -1,6 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class WindowSketches {
   /** At the close a sketch is also held as bytes, in its row. */
   private static final int COPIES = 2;
 
+  private final CompiledJob compiled;
   private final Job job;
   private final Optional<QueryGroupShare> share;
   private final long mostBytes;
@@ -29,8 +31,9 @@ final class WindowSketches {
   /** By the number of each query that has any. */
   private final Map<Integer, QuerySketches> byQuery = new TreeMap<>();
 
-  WindowSketches(Job job, int roomUnits, Optional<QueryGroupShare> share) {
-    this.job = job;
+  WindowSketches(CompiledJob compiled, int roomUnits, Optional<QueryGroupShare> share) {
+    this.compiled = compiled;
+    job = compiled.job();
     this.share = share;
     mostBytes = (long) (MOST_OF_ROOM * WindowRoom.BYTES_PER_UNIT * roomUnits);
     for (int query = 0; query < job.queries().size(); query++) {
@@ -56,10 +59,17 @@ final class WindowSketches {
     }
     List<String> whole = new ArrayList<>(GroupNames.values(name, 0, name.length));
     List<Integer> fields = job.queries().get(query).groupBy();
+    CompiledJob.Output output = compiled.outputs().get(query);
+    List<Integer> labelFields =
+        output.breakdown()
+            ? compiled.divisions().get(output.sources().get(0).division()).fields()
+            : List.of();
+    List<String> labels =
+        labelFields.stream().map(field -> whole.get(fields.indexOf(field))).toList();
     for (int i = 0; i < fields.size(); i++) {
       whole.set(i, job.strata().contains(fields.get(i)) ? whole.get(i) : null);
     }
-    return share.get().has(query, whole);
+    return share.get().has(query, whole) && share.get().hasLabels(labels);
   }
 
   QuerySketches of(int query) {

@@ -29,6 +29,8 @@ final class WindowStrata {
 
   private static final int UNWANTED = 1;
 
+  private static final int FEW_STRATA = 16;
+
   /** How many strata, in all shards, are in the head for having come first. */
   private static final int FIRST_COMERS = 1 << 14;
 
@@ -77,7 +79,7 @@ final class WindowStrata {
     this.groupCache = groupCache;
     this.share = share;
     this.room = new WindowRoom(compiled, room);
-    sketches = new WindowSketches(compiled.job(), room, share);
+    sketches = new WindowSketches(compiled, room, share);
     names = spare.map(old -> old.names).orElseGet(GroupDictionary::new);
     plain = spare.map(old -> old.plain).orElseGet(() -> new PlainSums(compiled));
     places = spare.map(old -> old.places).orElse(new int[0]);
@@ -147,7 +149,7 @@ final class WindowStrata {
     reserve();
     StratumSums sums = study(stratum);
     rowsHeld -= sums.rowsHeld();
-    sums.add(cell, partial, place);
+    sums.add(cell, partial, place, share.isEmpty() ? null : share.get()::hasLabels);
     rowsHeld += sums.rowsHeld();
     while (room.isExceededBy(rowsHeld) && !rowCapacity.equals(Capacity.LEAST)) {
       rowCapacity = rowCapacity.halved();
@@ -326,6 +328,13 @@ final class WindowStrata {
     long needed = Math.min(room.units(), Math.max(roomUsed(), room.neededFor(rowsHeld)));
     double perTwoUnits = compiled.hasPlainSums() ? 1 + room.tailStrataPerUnit() : 0;
     return (int) Math.max(1, Math.min((double) needed / 2, (size() - FIRST) / perTwoUnits));
+  }
+
+  /** Whether all its strata fit, and are few beside the labels that divide them. */
+  boolean isMostlyLabels() {
+    int strata = size() - FIRST;
+    return evicted.isEmpty()
+        && (strata <= FEW_STRATA || head().stream().anyMatch(each -> each.rowsHeld() >= strata));
   }
 
   /** Whether it ever came near the end of its room, where older methods turned strata away. */

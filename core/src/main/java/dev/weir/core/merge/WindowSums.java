@@ -401,4 +401,9 @@ public final class WindowSums {
         .average()
         .orElse(1);
   }
+
+  /** Whether fewer labels would save it more room than fewer strata. */
+  public boolean isMostlyLabels() {
+    return strata.isMostlyLabels();
+  }
 }

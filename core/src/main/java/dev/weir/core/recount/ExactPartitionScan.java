@@ -9,17 +9,18 @@ import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.SampleAllocation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Decodes every event that one partition holds for a window, into partials for its recount. */
 public final class ExactPartitionScan implements CompletenessCheckedRead.Receiver {
 
-  // A partial must fit in one Kafka record. It is sent while the next slice is sure to fit,
-  // unless its names take megabytes.
+  // A partial must fit in one Kafka record. It is sent while the next slice is sure to fit.
   private static final int ROOM = 1 << 17;
   private static final int LONGEST_SLICE = ROOM / 8;
   private static final int SHORTEST_SLICE = 1024;
+  private static final long MOST_SLICE_BYTES = 2 << 20;
   private static final long MOST_ROW_BYTES = 2 << 20;
 
   private final CompletenessCheckedRead.Range range;
@@ -89,10 +90,30 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
 
   @Override
   public void take(long windowMs, EventBatch batch) {
-    long step = batch.events() == 0 ? batch.nextOffset() - batch.baseOffset() : sliceOffsets;
-    for (long from = batch.baseOffset(); from < batch.nextOffset(); from += step) {
-      scan(BatchSlice.of(batch, from, from + step));
+    long from = batch.baseOffset();
+    for (long to : sliceEnds(batch)) {
+      scan(BatchSlice.of(batch, from, to));
+      from = to;
     }
+  }
+
+  /** A slice is limited in bytes too, since long names take more room. */
+  private List<Long> sliceEnds(EventBatch batch) {
+    List<Long> ends = new ArrayList<>();
+    if (batch.events() > 1) {
+      long from = batch.baseOffset();
+      long bytes = 0;
+      for (EventBatch.Events events = batch.open(); events.next(); ) {
+        if (bytes >= MOST_SLICE_BYTES || events.offset() - from >= sliceOffsets) {
+          from = events.offset();
+          bytes = 0;
+          ends.add(from);
+        }
+        bytes += events.keyLength() + events.valueLength();
+      }
+    }
+    ends.add(batch.nextOffset());
+    return ends;
   }
 
   private void scan(EventBatch batch) {

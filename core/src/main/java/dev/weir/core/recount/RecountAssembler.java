@@ -4,6 +4,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.QueryGroupShare;
+import dev.weir.core.merge.QueryGroupShare.Residue;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.UnreadablePartialException;
 import dev.weir.core.merge.WindowRoom;
@@ -98,28 +99,44 @@ public final class RecountAssembler {
    */
   public boolean forEachShare(int query, Predicate<Result.Answer> receiver) {
     fewestShares = 1;
-    return forEachShare(query, 0, 1, receiver);
+    return forEachShare(query, Residue.ALL, Residue.ALL, receiver);
   }
 
   private boolean forEachShare(
-      int query, int share, int shares, Predicate<Result.Answer> receiver) {
-    if (shares >= fewestShares) {
-      Optional<Boolean> wantsMore = exactAnswer(query, share, shares).map(receiver::test);
-      if (wantsMore.isPresent()) {
-        return wantsMore.get();
-      }
-      fewestShares = 2 * shares;
+      int query, Residue wholes, Residue labels, Predicate<Result.Answer> receiver) {
+    Outcome outcome =
+        wholes.divisor() < fewestShares && labels.equals(Residue.ALL)
+            ? Outcome.TOO_MANY_WHOLES
+            : offer(query, new QueryGroupShare(query, wholes, labels), receiver);
+    if (outcome == Outcome.TAKEN) {
+      return true;
+    } else if (outcome == Outcome.STOPPED || wholes.divisor() * labels.divisor() >= MOST_SHARES) {
+      return false;
+    } else if (outcome == Outcome.TOO_MANY_LABELS) {
+      return labels.halves().stream().allMatch(half -> forEachShare(query, wholes, half, receiver));
     }
-    return !hasGap
-        && shares < MOST_SHARES
-        && forEachShare(query, share, 2 * shares, receiver)
-        && forEachShare(query, share + shares, 2 * shares, receiver);
+    fewestShares = Math.max(fewestShares, 2 * wholes.divisor());
+    return wholes.halves().stream().allMatch(half -> forEachShare(query, half, labels, receiver));
   }
 
-  private Optional<Result.Answer> exactAnswer(int query, int share, int shares) {
-    WindowSums sums = sums(Optional.of(new QueryGroupShare(query, share, shares)));
-    return Optional.of(result(sums).answers().get(query))
-        .filter(answer -> !hasGap && RecountResultBuilder.isExact(answer));
+  private enum Outcome {
+    TAKEN,
+    STOPPED,
+    TOO_MANY_WHOLES,
+    TOO_MANY_LABELS
+  }
+
+  private Outcome offer(int query, QueryGroupShare share, Predicate<Result.Answer> receiver) {
+    WindowSums sums = sums(Optional.of(share));
+    Result.Answer answer = result(sums).answers().get(query);
+    if (hasGap) {
+      return Outcome.STOPPED;
+    } else if (RecountResultBuilder.isExact(answer)) {
+      return receiver.test(answer) ? Outcome.TAKEN : Outcome.STOPPED;
+    }
+    return compiled.outputs().get(query).breakdown() && sums.isMostlyLabels()
+        ? Outcome.TOO_MANY_LABELS
+        : Outcome.TOO_MANY_WHOLES;
   }
 
   /** Whether some partial has gone, so that nothing which it gave is of use. */
@@ -148,7 +165,7 @@ public final class RecountAssembler {
             parts.stream().flatMap(part -> part.rows().stream()).toList(),
             any.unlisted(),
             any.reasons(),
-            parts.stream().flatMap(part -> part.absentParts().stream()).toList()));
+            parts.stream().flatMap(part -> part.absentParts().stream()).distinct().toList()));
   }
 
   private static long bytesOf(Result.Row row) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Stage 3: one stratum's decoded rows for one breakdown sum, in bounded room.
@@ -45,6 +46,7 @@ public final class BreakdownRowReservoir {
   private Capacity capacity;
   private double threshold;
   private int longestLabelBytes;
+  private double valuePassedOver;
 
   public BreakdownRowReservoir(Capacity capacity) {
     this.capacity = capacity;
@@ -136,10 +138,20 @@ public final class BreakdownRowReservoir {
 
   /** Merges a reservoir that {@link #write} wrote. */
   public void add(WireReader in) {
+    add(in, null);
+  }
+
+  /** The same for only the labels that are wanted; null for all. */
+  public void add(WireReader in, Predicate<List<String>> isWanted) {
     threshold = Math.max(threshold, in.real());
     BreakdownRow row = new BreakdownRow();
     for (int left = in.integer(); left > 0; left--) {
-      add(read(in, row));
+      read(in, row);
+      if (isWanted == null || isWanted.test(row.label.values())) {
+        add(row);
+      } else {
+        valuePassedOver += row.value;
+      }
     }
     for (int left = in.integer(); left > 0; left--) {
       draw(read(in, row));
@@ -150,6 +162,11 @@ public final class BreakdownRowReservoir {
     into.read(in);
     longestLabelBytes = Math.max(longestLabelBytes, into.label.bytesInJson());
     return into;
+  }
+
+  /** The total of the sums whose labels were not wanted. */
+  public double valuePassedOver() {
+    return valuePassedOver;
   }
 
   /** The length that its longest label will have in a result. */

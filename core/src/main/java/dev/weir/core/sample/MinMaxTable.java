@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * For one MIN or MAX, the greatest {@linkplain Aggregate#oriented oriented} value among one
@@ -84,8 +85,17 @@ public final class MinMaxTable {
 
   /** Merges a table that {@link #write} wrote. */
   public void merge(WireReader in) {
+    merge(in, null);
+  }
+
+  /** The same for only the labels that are wanted; null for all. */
+  public void merge(WireReader in, Predicate<List<String>> isWanted) {
     for (int left = in.integer(); left > 0; left--) {
-      add(BreakdownLabel.read(in), in.word());
+      BreakdownLabel label = BreakdownLabel.read(in);
+      long value = in.word();
+      if (isWanted == null || isWanted.test(label.values())) {
+        add(label, value);
+      }
     }
     if (in.flag()) {
       spill(in.word());

@@ -70,6 +70,7 @@ class LargeRecountTest {
   /** As the topic holds them. */
   private final List<byte[]> partials = new ArrayList<>();
 
+  private CompiledJob scanned = COMPILED;
   private int largestPartialBytes = Integer.MAX_VALUE;
 
   @Test
@@ -113,6 +114,60 @@ class LargeRecountTest {
     scan(0, campaigns(140_000));
 
     assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 420_000.0));
+  }
+
+  @Test
+  void oneBatchMayHaveMoreBytesOfNamesThanAPartial() {
+    scan(0, IntStream.range(0, 12_000).mapToObj(n -> new Ad(n + "x".repeat(900), "s")).toList());
+
+    assertThat(spend(recount(100_000, this::handOver).get(0))).hasSize(12_000);
+  }
+
+  @Test
+  void aFloodOfValuesOutsideTheKeyIsAddedUpAShareAtATime() {
+    List<Ad> ads = IntStream.range(0, 5000).mapToObj(n -> new Ad("c" + n % 20, "s" + n)).toList();
+    scan(0, ads);
+    scan(1, ads.subList(0, 10));
+    var assembler = new RecountAssembler(COMPILED, 0, 0, 300, this::handOver);
+    List<Result.Row> rows = new ArrayList<>();
+
+    assertThat(assembler.forEachShare(2, part -> rows.addAll(part.rows()))).isTrue();
+
+    assertThat(rows.stream().map(Result.Row::group)).hasSize(5000).doesNotHaveDuplicates();
+    for (Result.Row row : rows) {
+      assertThat(row.measures().get(0))
+          .isEqualTo(Bound.exact(row.group().get(0).length() == 2 ? 6 : 3));
+    }
+  }
+
+  @Test
+  void suchAFloodKeepsItsExtremesAndSketches() {
+    Job job =
+        JobFile.parse(
+            """
+        topic: ads
+        key: campaign|region
+        fields:
+          campaign: {type: text}
+          region: {type: text}
+          site: {type: text}
+          cost: {type: integer, min: 0, max: 10}
+        queries:
+          by_site:
+            sql: >
+              SELECT region, site, MAX(cost) AS top, APPROX_COUNT_DISTINCT(campaign) AS buyers
+              FROM ads GROUP BY TUMBLE(INTERVAL '10' SECOND), region, site
+        """);
+    scanned = RecountResultBuilder.compiled(job, job.queries());
+    scan(0, IntStream.range(0, 6000).mapToObj(n -> new Ad("c" + n % 2, "s" + n / 2)).toList());
+    var assembler = new RecountAssembler(scanned, 0, 0, 300, this::handOver);
+    List<Result.Row> rows = new ArrayList<>();
+
+    assertThat(assembler.forEachShare(0, part -> rows.addAll(part.rows()))).isTrue();
+
+    assertThat(rows.stream().map(row -> row.measures().stream().map(Bound::estimate).toList()))
+        .hasSize(3000)
+        .containsOnly(List.of(3.0, 2.0));
   }
 
   @Test
@@ -215,7 +270,7 @@ class LargeRecountTest {
 
   private void scan(int partition, List<Ad> ads, long heapBytes) {
     var setup =
-        new BatchScanner.Setup(COMPILED, Decoders.of(COMPILED.job()), 0, 1, (p, offset, why) -> {});
+        new BatchScanner.Setup(scanned, Decoders.of(scanned.job()), 0, 1, (p, offset, why) -> {});
     var task = new NodeRecountQueue.Task(1, 0, partition, PartitionWindowOffsets.UNKNOWN);
     var scan =
         new ExactPartitionScan(

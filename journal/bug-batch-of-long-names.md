@@ -1,0 +1,15 @@
+# One batch of long names cost a window its recount (STRESS-8)
+
+Found by an independent trial of long names.
+
+**How it showed.** A zstd batch had 12,000 names of 900 bytes, and its window's recount was `too_large`.
+
+**Cause.** A recount cut batches into slices by their number of events, but a name takes room by its length. The rest of the slice overflowed.
+
+**Fix.** A slice also ends after 2 MiB of keys and values.
+
+**Cost.** A node's recount walks each batch once more, and unpacks it twice if it holds over about 400 KB. That was not measured.
+
+**What is left.** Names that a lookup or an expression makes several times as long as their events can still overflow a slice.
+
+**Test.** `LargeRecountTest.oneBatchMayHaveMoreBytesOfNamesThanAPartial`.
