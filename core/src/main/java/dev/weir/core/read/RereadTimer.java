@@ -4,12 +4,18 @@ package dev.weir.core.read;
 final class RereadTimer {
 
   private static final long FIRST_WAIT_MS = 6000;
+  private static final long SHORTEST_WAIT_MS = 300;
 
   /** It doubles with each reading, since mergers keep the partials of all of them. */
   private long waitMs = FIRST_WAIT_MS;
 
   /** 0 if the wait has not begun. */
   private long dueMs;
+
+  /** When the oldest window was last read again; 0 if it was not. */
+  private long rereadMs;
+
+  private long tickMs;
 
   /**
    * Call it at each tick.
@@ -18,13 +24,16 @@ final class RereadTimer {
    * @param graceMs how much longer to wait each time
    */
   boolean isDue(boolean isStuck, long graceMs, long nowMs) {
+    tickMs = nowMs;
     if (!isStuck) {
       dueMs = 0;
+      waitMs = Math.max(FIRST_WAIT_MS, waitMs);
     } else if (dueMs == 0) {
       dueMs = nowMs + graceMs + waitMs;
     } else if (nowMs >= dueMs) {
       dueMs = 0;
-      waitMs *= 2;
+      rereadMs = nowMs;
+      waitMs = Math.max(FIRST_WAIT_MS, 2 * waitMs);
       return true;
     }
     return false;
@@ -34,9 +43,14 @@ final class RereadTimer {
     dueMs = 0;
   }
 
-  /** Notes that another window is now the oldest. */
+  /**
+   * Notes that another window is now the oldest. Gaps come in runs, so if the last had to be read
+   * again, this one is given only a few times as long as that then took to be published.
+   */
   void reset() {
     dueMs = 0;
-    waitMs = FIRST_WAIT_MS;
+    long afterGapMs = Math.max(SHORTEST_WAIT_MS, 3 * (tickMs - rereadMs));
+    waitMs = rereadMs == 0 ? FIRST_WAIT_MS : Math.min(FIRST_WAIT_MS, afterGapMs);
+    rereadMs = 0;
   }
 }

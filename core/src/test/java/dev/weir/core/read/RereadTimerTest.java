@@ -3,7 +3,6 @@ package dev.weir.core.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RereadTimerTest {
   private final RereadTimer timer = new RereadTimer();
@@ -17,9 +16,6 @@ class RereadTimerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: EXACT-1, gaps in a run of short windows are mended too slowly",
-      withExceptions = AssertionError.class)
   void gapsInTwentyWindowsInARowAreMendedWithinAMinute() {
     long totalMs = 0;
     for (int window = 0; window < 20; window++) {
@@ -28,6 +24,15 @@ class RereadTimerTest {
     }
 
     assertThat(totalMs).isLessThan(60_000);
+  }
+
+  @Test
+  void aReaderThatHasCaughtUpWaitsAsLongAsAtFirst() {
+    long firstMs = waitMs();
+    timer.reset();
+    timer.isDue(false, 0, nowMs);
+
+    assertThat(waitMs()).isEqualTo(firstMs);
   }
 
   private long waitMs() {
