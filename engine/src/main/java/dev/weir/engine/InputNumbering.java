@@ -8,6 +8,7 @@ import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
 import java.util.Map;
 import java.util.Optional;
@@ -17,15 +18,12 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What a running job's partition numbers stand for. A job with several topics records each addition
  * in its job topic, whose order settles which partition gets the next number. For any thread.
  */
 public final class InputNumbering implements Sources.Numbering {
-  private static final Logger LOG = LoggerFactory.getLogger(InputNumbering.class);
 
   private record Proposal(int format, InputPartitions inputs) {}
 
@@ -36,6 +34,8 @@ public final class InputNumbering implements Sources.Numbering {
   /** Null until some record has had a table. */
   private volatile InputPartitions table;
 
+  private final RepeatedFailure failures =
+      new RepeatedFailure("The input's new partitions cannot be recorded in the job topic");
   private CompletableFuture<Void> proposing = CompletableFuture.completedFuture(null);
 
   InputNumbering(KafkaSettings kafka, TopicNames topics) {
@@ -135,7 +135,14 @@ public final class InputNumbering implements Sources.Numbering {
     if (proposing.isDone()) {
       proposing =
           CompletableFuture.runAsync(() -> cover(partitions), new DaemonThreads("numbering"))
-              .whenComplete((none, failure) -> LOG.debug("Numbered {}", partitions, failure));
+              .whenComplete(
+                  (none, failure) -> {
+                    if (failure == null) {
+                      failures.succeeded();
+                    } else {
+                      failures.failed(failure.getCause());
+                    }
+                  });
     }
     return false;
   }

@@ -109,6 +109,7 @@ public final class MergerReplica {
   private String claimant = "";
   private long ownClaimOffset = -1;
   private long steppedMs;
+  private long ledgerMovedMs;
 
   /** The replicas are the names of the nodes that now merge this shard, the senior first. */
   public MergerReplica(Setup setup, List<String> replicas, ShardLog log, Observer observer) {
@@ -370,6 +371,7 @@ public final class MergerReplica {
     hasLongWindows = merger.hasLongWindows();
     rowsKeptShare = merger.rowsKeptShare();
     owedSinceMs = merger.owedSinceMs();
+    ledgerMovedMs = log.nowMs();
     leadership.resultPublished();
     detector.ledgerMoved();
   }
@@ -382,6 +384,11 @@ public final class MergerReplica {
   /** Tells it which nodes now merge this shard, the senior first. */
   public void replicasAre(List<String> nodes) {
     replicas = nodes;
+  }
+
+  /** Whether a result is owed, and none has come for a whole deadline. For the stepping thread. */
+  public boolean isOverdue() {
+    return log.nowMs() - schedule.deadlineMs() > Math.max(owedSinceMs, ledgerMovedMs);
   }
 
   /** Whether it has yet to publish a long window that could still be on time. */

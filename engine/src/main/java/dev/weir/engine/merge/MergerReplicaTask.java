@@ -33,6 +33,9 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   private final MergerMetrics metrics;
   private final MergerReplica replica;
   private final RepeatedFailure failures;
+  private final RepeatedFailure stalls;
+  private final KafkaException silence =
+      new KafkaException("a result is overdue. Are Kafka and the readers up?");
   private final WindowCloseTimeRecorder closeTimes;
   private final Runnable leadChanged;
 
@@ -59,6 +62,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
     windowMs = job.windowLengthMs();
     changedMs = log.nowMs();
     failures = new RepeatedFailure("Shard " + shard + " cannot be published from here");
+    stalls = new RepeatedFailure("Shard " + shard + " is not being published");
     replica = new MergerReplica(setup, replicas, log, this);
   }
 
@@ -80,6 +84,11 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
       failures.failed(e);
       replica.failed();
       WorkerThread.rest(REST_AFTER_FAILURE_MS);
+    }
+    if (replica.isOverdue()) {
+      stalls.failed(silence);
+    } else {
+      stalls.succeeded();
     }
   }
 
@@ -162,6 +171,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
 
   @Override
   public void finish() {
+    stalls.succeeded();
     log.close();
   }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
+import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -34,6 +35,25 @@ class LateKafkaIT {
 
       kafka.brokers().get(0).start();
       awaitExcuse("waiting for the input topic " + site.input());
+    }
+  }
+
+  @Test
+  void aMergerIsNotReadyWhileKafkaIsFrozen() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        Site site = new Site(folder, "2s", JobFile.defaultText(), kafka.settings())) {
+      site.createInput(1, "LogAppendTime");
+      site.startNodeOn(port, "--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+
+      kafka.brokers().get(0).process().signal("STOP");
+      try {
+        awaitExcuse("a result is overdue");
+      } finally {
+        kafka.brokers().get(0).process().signal("CONT");
+      }
+
+      await().atMost(Site.PATIENCE).until(() -> readiness().statusCode() == 200);
     }
   }
 
