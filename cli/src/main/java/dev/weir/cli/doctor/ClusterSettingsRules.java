@@ -278,8 +278,7 @@ public final class ClusterSettingsRules {
           "The job began on its brokers' stamps, and its windows follow them.");
     }
     if (topic.settings().getOrDefault("cleanup.policy", "").contains("compact")) {
-      change(
-          SAFETY, topic, "cleanup.policy", "delete", "Compaction drops events that share a key.");
+      change(FATAL, topic, "cleanup.policy", "delete", "Compaction drops events that share a key.");
     }
     long retentionMs = Long.parseLong(topic.settings().getOrDefault("retention.ms", "-1"));
     if (retentionMs >= 0 && retentionMs < HOUR_MS) {

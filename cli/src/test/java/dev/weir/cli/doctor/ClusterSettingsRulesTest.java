@@ -61,6 +61,13 @@ class ClusterSettingsRulesTest {
   }
 
   @Test
+  void noNodeStartsOnACompactedInput() {
+    assertThat(diagnose(3, Map.of(), 3, Map.of("cleanup.policy", "compact")))
+        .extracting(DoctorFinding::cost)
+        .containsExactly(Cost.FATAL);
+  }
+
+  @Test
   void aBrokerThatIsDownIsNoReasonToReplicateLess() {
     Map<String, String> threeCopies = Map.of("offsets.topic.replication.factor", "3");
 
