@@ -244,6 +244,11 @@ public final class Log {
     }
 
     public ShardResult commit(ResultTopic topic, long delayMs) {
+      return written(topic).commit(startMs + windowMs + delayMs).get(0);
+    }
+
+    /** A parser that has read it, in a transaction that is still open. */
+    public ShardResultParser written(ResultTopic topic) {
       ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, topic, shard, disk);
       try {
         for (byte[] json : records()) {
@@ -253,7 +258,7 @@ public final class Log {
         throw new UncheckedIOException(e);
       }
       nextOffsets[shard]++;
-      return parser.commit(startMs + windowMs + delayMs).get(0);
+      return parser;
     }
 
     public List<byte[]> records() {

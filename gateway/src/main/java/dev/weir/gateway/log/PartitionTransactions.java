@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -67,12 +69,18 @@ final class PartitionTransactions {
 
   /** Returns the results that may now be used. */
   List<ShardResult> release() {
+    Map<String, Long> firstAwaiting = new HashMap<>();
+    held.stream()
+        .filter(this::awaitsReceipt)
+        .forEach(
+            result -> firstAwaiting.merge(result.summary().query(), result.offset(), Math::min));
     List<ShardResult> free =
         held.stream()
-            .filter(result -> !mustWait(result))
+            .filter(result -> !mustWait(result, firstAwaiting))
             .sorted(Comparator.comparingLong(ShardResult::offset))
             .toList();
-    held.removeIf(result -> free.stream().anyMatch(each -> each.offset() == result.offset()));
+    Set<Long> freed = free.stream().map(ShardResult::offset).collect(Collectors.toSet());
+    held.removeIf(result -> freed.contains(result.offset()));
     List<ShardResult> judged =
         free.stream()
             .map(result -> receipts.isLate(result.offset()) ? result.withoutReceipt() : result)
@@ -81,12 +89,12 @@ final class PartitionTransactions {
     return judged;
   }
 
-  private boolean mustWait(ShardResult result) {
+  /** It is given, by query, the offset of the first result that awaits its receipt. */
+  private boolean mustWait(ShardResult result, Map<String, Long> firstAwaiting) {
     return streamed
         && (byProducer.values().stream().anyMatch(open -> open.parser.precedes(result))
-            || held.stream()
-                .filter(other -> other.summary().query().equals(result.summary().query()))
-                .anyMatch(other -> other.offset() <= result.offset() && awaitsReceipt(other)));
+            || firstAwaiting.getOrDefault(result.summary().query(), Long.MAX_VALUE)
+                <= result.offset());
   }
 
   private boolean awaitsReceipt(ShardResult result) {
