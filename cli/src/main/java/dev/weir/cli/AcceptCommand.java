@@ -8,6 +8,7 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,7 +70,8 @@ final class AcceptCommand implements Callable<Integer> {
     try (Admin admin = kafka.admin()) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
-      try (var input = new InputInspection(kafka, admin, job, clock::nowMs, PATIENCE)) {
+      try (var input =
+          new InputInspection(kafka, admin, job, sourcesLeft(admin, job), clock::nowMs, PATIENCE)) {
         clock.awaitFirstReading();
         return input.accept(fromMs, endMs);
       } finally {
@@ -77,5 +80,20 @@ final class AcceptCommand implements Callable<Integer> {
     } catch (KafkaException e) {
       throw new SetupException("Cannot accept: " + e.getMessage(), e);
     }
+  }
+
+  /** A source whose topic has been deleted has no log to accept. */
+  private static long sourcesLeft(Admin admin, Job job) {
+    long left = 0;
+    for (int source = 0; source < job.topics().size(); source++) {
+      String topic = job.topics().get(source);
+      try {
+        KafkaFutures.await(admin.describeTopics(List.of(topic)).allTopicNames());
+        left |= 1L << source;
+      } catch (UnknownTopicOrPartitionException deleted) {
+        System.err.printf("weir: topic %s does not exist, and is passed over.%n", topic);
+      }
+    }
+    return left;
   }
 }

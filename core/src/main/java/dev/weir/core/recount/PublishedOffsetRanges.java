@@ -85,13 +85,26 @@ public final class PublishedOffsetRanges {
     return true;
   }
 
-  /** Takes a decision that may be about a window from before the previous one. */
-  public void addEarlier(MergeDecision decision) {
-    if (decision.windowMs() < previousMs && InputIds.agree(decision.inputId(), input.id())) {
-      decision.used().stream()
-          .filter(used -> used.extent().closed() && !used.lossy())
-          .forEach(used -> olderEnds.merge(used.partition(), used.extent().to(), Math::max));
+  /**
+   * Takes a decision that may be about a window from before the previous one, and gives the
+   * partitions whose ends it learnt.
+   */
+  public List<Integer> addEarlier(MergeDecision decision) {
+    if (decision.windowMs() >= previousMs || !InputIds.agree(decision.inputId(), input.id())) {
+      return List.of();
     }
+    var closed =
+        decision.used().stream().filter(used -> used.extent().closed() && !used.lossy()).toList();
+    closed.forEach(used -> olderEnds.merge(used.partition(), used.extent().to(), Math::max));
+    return closed.stream().map(MergeDecision.Used::partition).toList();
+  }
+
+  /** The wanted partitions in which no result says where the run begins. */
+  public List<Integer> lackingStart() {
+    return IntStream.range(0, input.partitions())
+        .filter(p -> input.isWanted().test(p) && !of(fromMs, p).hasStart())
+        .boxed()
+        .toList();
   }
 
   /** An offset of a partition before which all is known to be older than the run. */

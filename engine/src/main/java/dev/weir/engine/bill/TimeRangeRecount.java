@@ -318,9 +318,7 @@ public final class TimeRangeRecount {
   private ExactTotals addUp(
       Run run, JobTopicRangeReader reader, InputSource source, LogClock clock) {
     PublishedOffsetRanges known = reader.extents(history, run.fromMs(), run.toMs());
-    if (!manifest.byArrival() && !known.has(history.windowBefore(run.fromMs()))) {
-      reader.lastDecisions(history, known::addEarlier); // The run begins while no node ran.
-    }
+    reader.addOlderEnds(history, run.fromMs(), known);
     InputGaps gaps = gaps(clock);
     gaps.losses().forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);

@@ -55,6 +55,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
   private final KafkaSettings kafka;
   private final Admin admin;
   private final long sources;
+  private final OlderEndSearch olderEnds = new OlderEndSearch(this);
 
   public JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
     this(kafka, admin, Sources.ALL);
@@ -146,21 +147,40 @@ public final class JobTopicRangeReader implements AutoCloseable {
     return known;
   }
 
-  /** Hands over the last few decisions of shard 0, however long ago they were made. */
-  public void lastDecisions(JobHistory history, Consumer<MergeDecision> receiver) {
-    Job job = history.job(history.latest());
-    var decisions = new TopicPartition(new TopicNames(job.namespace()).decisions(), 0);
-    var last = admin.listOffsets(Map.of(decisions, OffsetSpec.maxTimestamp()));
-    long lastMs = KafkaFutures.await(last.partitionResult(decisions)).timestamp();
-    readSince(
-        decisions,
-        lastMs - 2 * job.windowLengthMs(),
-        record -> {
-          if (Arrays.equals(record.key(), TopicNames.resultKey())) {
-            MergeDecision.parse(record.value()).ifPresent(receiver);
-          }
-          return true;
-        });
+  /**
+   * Tells the windows that begin at a time where earlier results closed the partitions whose start
+   * they lack.
+   *
+   * @return by partition, the log's start, where that is just what an earlier result ended at
+   */
+  public Map<Integer, Long> addOlderEnds(
+      JobHistory history, long fromMs, PublishedOffsetRanges known) {
+    List<Integer> lacking =
+        known.lackingStart().stream()
+            .filter(p -> !history.at(fromMs).isByArrival(history.partitions().at(p).topic()))
+            .toList();
+    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+    lacking.forEach(p -> asked.put(history.partitions().at(p), OffsetSpec.earliest()));
+    Map<Integer, Long> logStarts = new HashMap<>();
+    if (!lacking.isEmpty()) {
+      var answers = KafkaFutures.await(admin.listOffsets(asked).all());
+      lacking.forEach(p -> logStarts.put(p, answers.get(history.partitions().at(p)).offset()));
+      logStarts.values().removeIf(start -> start == 0);
+      String decisions = new TopicNames(history.jobAt(fromMs).namespace()).decisions();
+      olderEnds.complete(known, fromMs, logStarts, new TopicPartition(decisions, 0));
+      logStarts
+          .entrySet()
+          .removeIf(start -> known.olderThanRun(start.getKey()) != start.getValue());
+    }
+    return logStarts;
+  }
+
+  /** The first offset that is stamped at or after a time, or else the end. */
+  long offsetAt(TopicPartition partition, long timeMs) {
+    return new TimeSearch(admin)
+        .first(partition, timeMs)
+        .map(TimeSearch.Found::offset)
+        .orElseGet(() -> end(partition));
   }
 
   /** The losses and doubts that nodes have recorded. */
@@ -187,10 +207,14 @@ public final class JobTopicRangeReader implements AutoCloseable {
         });
   }
 
-  /** Shard 0's results, for those of some windows that have one. */
+  /**
+   * Shard 0's results of a query that reads no other sources than its own, for those of some
+   * windows that have one.
+   */
   public NavigableMap<Long, PublishedWindowSummary> results(
       JobHistory history, NavigableSet<Long> windowsMs) {
-    return summaries(TopicNames::results, 0, history, windowsMs);
+    return summaries(
+        TopicNames::results, 0, history, windowsMs, result -> result.readsOnly(sources));
   }
 
   /** Whether the recounts topic has a record of a window. */
@@ -204,6 +228,15 @@ public final class JobTopicRangeReader implements AutoCloseable {
       int shard,
       JobHistory history,
       NavigableSet<Long> windowsMs) {
+    return summaries(topic, shard, history, windowsMs, any -> true);
+  }
+
+  private NavigableMap<Long, PublishedWindowSummary> summaries(
+      Function<TopicNames, String> topic,
+      int shard,
+      JobHistory history,
+      NavigableSet<Long> windowsMs,
+      Predicate<PublishedWindowSummary> isWanted) {
     NavigableMap<Long, PublishedWindowSummary> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       Job job = history.jobAt(windowsMs.first());
@@ -212,7 +245,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
           windowsMs.first() + job.windowLengthMs(),
           record -> {
             PublishedWindowSummary.of(record, history)
-                .filter(result -> windowsMs.contains(result.windowMs()))
+                .filter(result -> windowsMs.contains(result.windowMs()) && isWanted.test(result))
                 .ifPresent(result -> found.put(result.windowMs(), result));
             return found.size() < windowsMs.size();
           });

@@ -1,10 +1,12 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.result.ShardWindowRecord;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** What recounts make of a plain query's {@code window} record, under the job that it is of. */
@@ -49,6 +51,13 @@ public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
   /** False if it misses input and does not know how much. */
   public boolean isCounted() {
     return window.eventsMissing() != null;
+  }
+
+  /** Whether all the events that it counts are of a set of sources. */
+  boolean readsOnly(long sources) {
+    long read = job.sourcesOf(job.query(window.query()));
+    return IntStream.range(0, job.sources().count())
+        .allMatch(source -> Sources.has(sources, source) || !Sources.has(read, source));
   }
 
   /** Whether it ends its shard's result, being of the last query. */

@@ -113,12 +113,18 @@ final class WindowRecountState {
       awaitedMs = version.byArrival() ? awaitedMs : awaited(laterEdges, job);
       IntStream.range(0, known.partitionsToRead(windowMs))
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
+      reader.addOlderEnds(context.history().get(), windowMs, known).forEach(this::beginAt);
     } else if (!version.byArrival()) {
       laterEdges.complete(known);
       stragglersBefore =
           new StragglerSearch(context.kafka(), context.admin(), context.partitions(), version)
               .before(windowMs, known);
     }
+  }
+
+  private void beginAt(int partition, long offset) {
+    wanted.computeIfPresent(
+        partition, (p, own) -> own.with(new PartitionWindowOffsets(offset, offset, false)));
   }
 
   private OptionalLong awaited(LaterEdgeFinder laterEdges, Job job) {

@@ -29,6 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * One test's own job and processes on the shared broker, all started through the launcher.
@@ -132,6 +134,21 @@ final class Site implements AutoCloseable {
       }
       topic.configs(settings);
       admin.createTopics(List.of(topic)).all().get();
+    }
+  }
+
+  /** Deletes all that a topic holds, as retention would. */
+  void expire(String topic) throws ExecutionException, InterruptedException {
+    try (Admin admin = kafka.admin()) {
+      for (var each :
+          admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
+        admin
+            .deleteRecords(
+                Map.of(
+                    new TopicPartition(topic, each.partition()), RecordsToDelete.beforeOffset(-1)))
+            .all()
+            .get();
+      }
     }
   }
 

@@ -97,6 +97,24 @@ class SourcesIT {
     }
   }
 
+  @Test
+  void aLightSourceIsRecountedOnceDecisionsHaveExpired() throws Exception {
+    try (Site site = new Site(folder, "30s", example())) {
+      site.createInput(1, "LogAppendTime");
+      createClicks(1, "LogAppendTime");
+      site.startNode();
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      long clickMs =
+          producer.send(new ProducerRecord<>(clicks, CLICK.formatted(0))).get().timestamp();
+      long toMs = (clickMs / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      site.awaitWindowsPast(toMs);
+      site.expire(site.topics().decisions());
+
+      assertThat(site.run("recount", "--query", "spend", "--from", fromMs, "--to", toMs))
+          .doesNotContain("c0");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"LogAppendTime", "CreateTime"})
   void aSourceIsAddedToARunningJobAndItsLossFlagsOnlyWhatItFeeds(String stamps) throws Exception {
@@ -142,6 +160,7 @@ class SourcesIT {
               });
       assertThat(site.run("recount", "--query", "spend", "--from", addedMs, "--to", toMs))
           .contains("\"c0\",%d".formatted(60 * 7));
+      assertThat(site.run("accept")).contains("No time is in doubt");
     }
   }
 
