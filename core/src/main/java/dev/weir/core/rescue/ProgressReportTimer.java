@@ -16,6 +16,7 @@ public final class ProgressReportTimer {
 
   private final RescueSchedule times;
   private long reportedMs;
+  private boolean hasPromisedNextRound;
 
   public ProgressReportTimer(RescueSchedule times) {
     this.times = times;
@@ -31,12 +32,20 @@ public final class ProgressReportTimer {
     long window = Math.max(times.window(nowMs), settledBeforeMs);
     long nextRoundMs = lastMs - lastMs % times.roundMs() + times.roundMs();
     long nextPeriodMs = lastMs - Math.floorMod(lastMs - PHASE_MS, PERIOD_MS) + PERIOD_MS;
-    return everyRound
+    return everyRound || hasPromisedNextRound
         ? nextRoundMs
         : Math.min(nextPeriodMs, Math.max(nextRoundMs, times.watchFromMs(window)));
   }
 
   public void reported(long nowMs) {
     reportedMs = nowMs;
+  }
+
+  /**
+   * Notes a report that is sent. If it says that one comes in every round, then so must the one
+   * that takes that back, or planners would take the node for dead.
+   */
+  public void sends(ReadProgress progress) {
+    hasPromisedNextRound = progress.loans().reportsEveryRound();
   }
 }

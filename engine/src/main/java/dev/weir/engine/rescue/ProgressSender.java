@@ -3,6 +3,7 @@ package dev.weir.engine.rescue;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.rescue.ProgressReportTimer;
+import dev.weir.core.rescue.ReadProgress;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.read.ReaderThreads;
@@ -68,7 +69,9 @@ public final class ProgressSender implements WorkerThread.Task {
   }
 
   private Future<?> send() {
-    byte[] report = readerThreads.progress().in(zone).toBytes();
+    ReadProgress progress = readerThreads.progress().in(zone);
+    reporter.sends(progress);
+    byte[] report = progress.toBytes();
     return context
         .producer()
         .send(context.record(context.topics().rescue(), TopicNames.RESCUE_PROGRESS, null, report));

@@ -74,6 +74,7 @@ final class SimulatedRescuer {
       stalls.answered(StallWatch.answersOf(node.readerThread().reader(), nowMs));
       var progress = stalls.withoutStalled(all, marks, nowMs);
       if (topic.isUp(nowMs)) {
+        reporter.sends(progress);
         write(progress.toBytes(), () -> topic.append(progress));
       }
     }

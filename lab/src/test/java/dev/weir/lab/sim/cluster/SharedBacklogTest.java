@@ -66,9 +66,6 @@ class SharedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: LENDING-1, a crowded reader's death can cause skipping",
-      withExceptions = AssertionError.class)
   void aLenderThatDiesThreeOrFourSecondsBeforeACloseCausesNoSkipping() {
     for (long beforeCloseMs : new long[] {3000, 4000, 3250, 4250}) {
       assertLendersDeathLosesNothing(cluster(12, 5, 0.25), beforeCloseMs);
