@@ -11,11 +11,11 @@ import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expression that has no value for an event makes that event invalid, and does no more harm. */
 class ExpressionFailureTest {
@@ -244,20 +244,24 @@ class ExpressionFailureTest {
   }
 
   /** Builds that did not check these integers compiled it. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-20, checks for overflow make a stored expression too large",
-      withExceptions = AssertionError.class)
-  void aStoredExpressionThatOnlyJustFittedStillRuns() {
+  @ParameterizedTest
+  @ValueSource(strings = {" + 0", " * 1 - zero + zero"})
+  void aStoredExpressionThatOnlyJustFittedStillRuns(String after) {
     StringBuilder fee = new StringBuilder("SUM(CASE WHEN big = 0 THEN (0");
     for (int i = 0; i < 1170; i++) {
       fee.append(i > 0 && i % 40 == 0 ? ") * 1.5 WHEN big = " + i + " THEN (0" : "");
       fee.append(" + zero * ").append(i + 2);
     }
     String file =
-        file(fee + ") * 1.5 END + 0)", "TRUE", "").replace("min: 0}", "min: 0, optional: true}");
+        file(fee + ") * 1.5 END" + after + ")", "TRUE", "")
+            .replace("min: 0}", "min: 0, optional: true}");
 
-    assertThatCode(() -> JobFile.parse(file, JobFileRules.ofFormat(3))).doesNotThrowAnyException();
+    Job job = JobFile.parse(file, JobFileRules.ofFormat(3));
+
+    FieldFormula formula = job.fields().get(4).computation().orElseThrow().formula();
+    long tenths = 15 * LongStream.range(42, 82).sum();
+    assertThat(formula.evaluate(new Object[] {40L, 1L, "", ""})).isEqualTo(tenths);
+    assertThat(formula.evaluate(new Object[] {40L, null, "", ""})).isNull();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,12 +23,15 @@ import org.apache.calcite.linq4j.tree.BlockBuilder;
 import org.apache.calcite.linq4j.tree.Expression;
 import org.apache.calcite.linq4j.tree.Expressions;
 import org.apache.calcite.linq4j.tree.ParameterExpression;
+import org.apache.calcite.linq4j.tree.Primitive;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.util.Util;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.commons.compiler.InternalCompilerException;
@@ -111,14 +115,65 @@ final class CompiledExpression implements FieldFormula {
       try {
         return load(source(translator, List.of(node), fields, forms.next()));
       } catch (InternalCompilerException tooLarge) {
-        if (!translator.rules.isBeforeFormat4() || !forms.hasNext()) {
+        if (!translator.rules.isBeforeFormat4()) {
           throw tooLarge;
+        }
+        if (!forms.hasNext()) {
+          return byOperands(translator, node, fields).orElseThrow(() -> tooLarge);
         }
         if (node.isA(SqlKind.CASE) && ((RexCall) node).getOperands().size() > FOUR_BRANCHES) {
           return inHalves(translator, (RexCall) node, fields);
         }
       }
     }
+  }
+
+  /**
+   * Compiles by itself each operand of a call that needs them all. Their values follow the fields
+   * in the row that the call is given.
+   */
+  private static Optional<Function1<Object, Object>> byOperands(
+      CalciteExpressionParser translator, RexNode node, List<Field> fields)
+      throws CompileException, ReflectiveOperationException {
+    if (!(node instanceof RexCall call)
+        || !(call.isA(SqlKind.BINARY_ARITHMETIC)
+            || call.isA(SqlKind.BINARY_COMPARISON)
+            || call.isA(Set.of(SqlKind.CAST, SqlKind.MINUS_PREFIX, SqlKind.NOT)))) {
+      return Optional.empty();
+    }
+    int width = translator.rowType.getFieldCount();
+    var rowType = translator.types.builder().addAll(translator.rowType.getFieldList());
+    List<RexNode> operands = new ArrayList<>(call.getOperands());
+    List<Function1<Object, Object>> parts = new ArrayList<>();
+    for (int i = 0; i < operands.size(); i++) {
+      if (operands.get(i) instanceof RexCall operand) {
+        operands.set(i, translator.builder.makeInputRef(operand.getType(), width + parts.size()));
+        rowType.add("$operand" + i, operand.getType());
+        var part = compile(translator, operand, fields);
+        boolean mayBeWidened = operand.getType().getSqlTypeName() == SqlTypeName.INTEGER;
+        parts.add(mayBeWidened ? row -> narrowed(part.apply(row)) : part);
+      }
+    }
+    var whole =
+        load(
+            source(
+                translator,
+                rowType.build(),
+                List.of(call.clone(call.getType(), operands)),
+                fields,
+                Form.FULL));
+    return Optional.of(
+        row -> {
+          Object[] longer = Arrays.copyOf((Object[]) row, width + parts.size());
+          for (int i = 0; i < parts.size(); i++) {
+            longer[width + i] = parts.get(i).apply(row);
+          }
+          return whole.apply(longer);
+        });
+  }
+
+  private static Object narrowed(Object value) {
+    return value instanceof Long wide ? (Object) Math.toIntExact(wide) : value;
   }
 
   /** A CASE's operands are pairs of a condition and a value, and then the value of ELSE. */
@@ -195,7 +250,16 @@ final class CompiledExpression implements FieldFormula {
   /** The code gives the value of a single node, and otherwise an array of them. */
   private static String source(
       CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields, Form form) {
-    RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
+    return source(translator, translator.rowType, nodes, fields, form);
+  }
+
+  private static String source(
+      CalciteExpressionParser translator,
+      RelDataType rowType,
+      List<RexNode> nodes,
+      List<Field> fields,
+      Form form) {
+    RexProgramBuilder program = new RexProgramBuilder(rowType, translator.builder);
     var rewriter = new FlinkCallRewriter(translator.builder, translator.rules, form.hasGuards);
     var widener = new IntegerWidener(translator.builder);
     for (RexNode node : nodes) {
@@ -213,7 +277,14 @@ final class CompiledExpression implements FieldFormula {
                 null,
                 null,
                 Expressions.constant(null, DataContext.class),
-                (block, index, storage) -> input(row, index, fields.get(index)),
+                (block, index, storage) ->
+                    index < translator.rowType.getFieldCount()
+                        ? input(row, index, fields.get(index))
+                        : Expressions.convert_(
+                            held(row, index),
+                            Primitive.box(
+                                translator.types.getJavaClass(
+                                    rowType.getFieldList().get(index).getType()))),
                 null)
             .stream()
             .map(Expressions::box)
@@ -234,9 +305,7 @@ final class CompiledExpression implements FieldFormula {
 
   /** Code that gives a field's value in the form that Calcite holds its type in. */
   private static Expression input(Expression row, int index, Field field) {
-    Expression held =
-        Expressions.arrayIndex(
-            Expressions.convert_(row, Object[].class), Expressions.constant(index));
+    Expression held = held(row, index);
     if (field.type() == Field.Type.DECIMAL) {
       return Expressions.call(
           FieldToCalciteValues.class, "decimal", held, Expressions.constant(field.scale()));
@@ -246,6 +315,11 @@ final class CompiledExpression implements FieldFormula {
     }
     Type type = field.isText() ? String.class : Long.class;
     return unboxed(Expressions.convert_(held, type), field);
+  }
+
+  private static Expression held(Expression row, int index) {
+    return Expressions.arrayIndex(
+        Expressions.convert_(row, Object[].class), Expressions.constant(index));
   }
 
   private static Expression unboxed(Expression value, Field field) {
