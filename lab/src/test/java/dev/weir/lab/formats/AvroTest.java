@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AvroTest {
 
@@ -104,9 +103,6 @@ class AvroTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AVRO-1, verify refuses a block's negative size, which nodes ignore",
-      withExceptions = AssertionError.class)
   void aBlockWithANegativeSizeIsReadAlike() {
     String schema = record("R", "tags", "{\"type\":\"array\",\"items\":\"int\"}", "v", "\"int\"");
     Events events = Events.ofNewJob("format: avro\nschema: '" + schema + "'", "type: integer");

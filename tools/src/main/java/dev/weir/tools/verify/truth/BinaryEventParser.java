@@ -103,7 +103,8 @@ final class BinaryEventParser {
         return ofMessage(parser.parseFrom(in.inputStream().readAllBytes()));
       }
       if (schema.orElse(null) instanceof Schema type) {
-        Object record = new GenericDatumReader<>(type, type, AVRO).read(null, in);
+        Object record =
+            new GenericDatumReader<>(type, type, AVRO).read(null, new BlockSizeIgnoringDecoder(in));
         return in.isEnd() ? ofAvro(record) : null;
       }
       return null;
