@@ -18,6 +18,7 @@ import dev.weir.gateway.health.RecentUnusedEvents;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -108,6 +110,9 @@ public record JobStatusSnapshot(
         && state.hasFitInputs()) {
       troubles.addAll(doubts(kafka, job));
     }
+    if (state.down().isEmpty()) {
+      troubles.addAll(zonesWithoutBrokers(kafka, members));
+    }
     return new JobStatusSnapshot(
         job.namespace(),
         String.join(", ", job.topics()),
@@ -116,6 +121,38 @@ public record JobStatusSnapshot(
         List.copyOf(latest.values()),
         state.brokers(),
         troubles);
+  }
+
+  private static List<Trouble> zonesWithoutBrokers(
+      KafkaSettings kafka, List<ClusterState.Member> members) {
+    Set<String> zones = new TreeSet<>();
+    members.stream()
+        .filter(node -> !node.silent())
+        .forEach(node -> zones.add(node.status().zone()));
+    zones.remove("");
+    if (zones.isEmpty()) {
+      return List.of();
+    }
+    Set<String> racks = new TreeSet<>();
+    try (Admin admin = kafka.admin()) {
+      KafkaFutures.await(admin.describeCluster().nodes()).stream()
+          .filter(broker -> broker.hasRack())
+          .forEach(broker -> racks.add(broker.rack()));
+    }
+    zones.removeAll(racks);
+    return zones.stream()
+        .map(
+            zone ->
+                new Trouble(
+                    Trouble.Cause.SETUP,
+                    Trouble.Severity.WARNING,
+                    zone,
+                    "No broker is in zone " + zone,
+                    "Nodes that name it read all their input from other zones. The brokers' values of broker.rack are "
+                        + racks
+                        + ".",
+                    "Check the spelling of --zone or client.rack."))
+        .toList();
   }
 
   /** Those that a merger would report, if one ran. */

@@ -26,7 +26,9 @@ public record Trouble(
     /** Weir is sampling, as it is designed to. */
     OVERLOAD,
     /** What clients see: results that are overdue, late, short of input or failing their audit. */
-    RESULTS;
+    RESULTS,
+    /** A setting that may be a mistake, though it harms no result. */
+    SETUP;
 
     @JsonValue
     public String label() {

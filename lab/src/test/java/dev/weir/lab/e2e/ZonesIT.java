@@ -68,6 +68,22 @@ class ZonesIT {
     }
   }
 
+  @Test
+  void statusNamesAZoneThatHasNoBroker() throws Exception {
+    try (Site site = new Site(folder)) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode("--zone=misspelt");
+
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(String.join("\n", site.status().lines()))
+                      .contains("No broker is in zone misspelt"));
+    }
+  }
+
   private static void awaitReading(ChildProcess node, String partitions) {
     await()
         .atMost(Site.PATIENCE)
