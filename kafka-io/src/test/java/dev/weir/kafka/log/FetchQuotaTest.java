@@ -119,6 +119,31 @@ class FetchQuotaTest {
     assertThat(leastShareOfANewNode()).isGreaterThan(0.3);
   }
 
+  /** It expects half of what the two had before, as {@code OtherReaders} tells a real one to. */
+  @Test
+  void aNodeThatIsRestartedUnderASpentQuotaHasMostOfItsHalfAfterOneWindow() {
+    for (int burstSeconds = 100; burstSeconds < 160; burstSeconds += 5) {
+      var broker = new FetchQuotaTest();
+      broker.connect(null, 20);
+      var both =
+          List.of(broker.connect(new FetchGate(), 1000), broker.connect(new FetchGate(), 1000));
+      broker.run(20);
+      both.forEach(reader -> reader.arrivingPerMs = 3000);
+      broker.run(burstSeconds);
+      long whole = both.stream().mapToLong(its -> its.gate.quotas(broker.nowMs).get(BROKER)).sum();
+      broker.clients.remove(both.get(1));
+      broker.run(5);
+
+      Client restarted = broker.connect(new FetchGate(), 3000);
+      broker.run(2);
+      restarted.gate.expectAsNewcomer(Map.of(BROKER, whole / 2), broker.nowMs);
+      broker.run(8);
+      broker.run(10);
+
+      assertThat(restarted.fetched / 10e3 / broker.quotaPerMs).isGreaterThan(0.3);
+    }
+  }
+
   @Test
   void othersQuotasDoNotSlowANewNodeThatIsNeverThrottled() {
     FetchGate gate = new FetchGate();

@@ -1,0 +1,52 @@
+package dev.weir.query.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Job;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class TableReadyGateTest {
+
+  private static final String JOB =
+      """
+      sources:
+        ads: {topic: ads, fields: {campaign: {type: text}}}
+        clicks: {topic: clicks, fields: {campaign: {type: text}}}
+      tables:
+        campaigns: {topic: campaigns, columns: {id: {type: text}, owner: {type: text}}}
+      queries:
+        owned:
+          sql: >
+            SELECT owner, COUNT(*) AS n FROM ads JOIN campaigns ON campaign = campaigns.id
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), owner
+        clicked:
+          sql: SELECT COUNT(*) AS n FROM clicks GROUP BY TUMBLE(INTERVAL '10' SECOND)
+      """;
+
+  private static final class Unreadable implements RowsOfPanes.Finder {
+    @Override
+    public TableRows find(FollowedTable table, long paneMs) {
+      throw new IllegalStateException("It would wait");
+    }
+
+    @Override
+    public RowsOfPanes.Readiness readiness(FollowedTable table, long paneMs) {
+      return RowsOfPanes.Readiness.AWAITED;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-38, a table that cannot be read holds up sources that do not join it",
+      withExceptions = AssertionError.class)
+  void aSourceThatJoinsNoTableWaitsForNone() {
+    Job job = JobFile.parse(JOB);
+    RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), new Unreadable());
+    try (offer) {
+      assertThat(Decoders.decodableNow(job).passes(1, null, 0)).isTrue();
+    }
+  }
+}
