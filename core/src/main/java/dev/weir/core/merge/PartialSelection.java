@@ -217,11 +217,15 @@ public final class PartialSelection {
 
   /** Whether every partition's reader has reported all that it will. */
   public boolean isFinished(int partitions) {
+    return isFinished(IntStream.range(0, partitions));
+  }
+
+  /** The same for some of them. */
+  public boolean isFinished(IntStream partitions) {
     // A partial that is withdrawn because of one partition is not sent again for its other
     // partitions.
     DisjointPartials reported = voidedAt.isEmpty() ? chosen : choose(candidates);
-    return IntStream.range(0, partitions)
-        .allMatch(p -> voidedAt.containsKey(p) || reported.isWhole(p));
+    return partitions.allMatch(p -> voidedAt.containsKey(p) || reported.isWhole(p));
   }
 
   /** Each partition as the readers alone describe it. */

@@ -68,6 +68,10 @@ public final class JobTopicRangeReader implements AutoCloseable {
     this.admin = admin;
   }
 
+  JobTopicRangeReader only(long someSources) {
+    return new JobTopicRangeReader(kafka, admin, someSources);
+  }
+
   /** The offset after the last record, even if its transaction is still open. */
   long end(TopicPartition partition) {
     return offset(partition, OffsetSpec.latest());
@@ -187,9 +191,11 @@ public final class JobTopicRangeReader implements AutoCloseable {
   InputGaps findings(Job job) {
     RecordedGaps recorded = new RecordedGaps();
     for (int source = 0; source < job.sources().count(); source++) {
-      findings(
-          new TopicNames(job.namespace()).ofSource(source),
-          record -> recorded.take(record.value()));
+      if (Sources.has(sources, source)) {
+        findings(
+            new TopicNames(job.namespace()).ofSource(source),
+            record -> recorded.take(record.value()));
+      }
     }
     return recorded.gaps();
   }

@@ -5,6 +5,7 @@ import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Sources;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PartitionWindowOffsets;
@@ -65,8 +66,9 @@ final class WindowRecountState {
   /** For each shard, an offset that none of its partials is before. */
   private final long[] partialsFrom;
 
-  /** A reason that prevents the recount of every query and shard. */
-  private Optional<UnrecountableReason> obstacle = Optional.empty();
+  private final SourceObstacles obstacles;
+  private final String inputId;
+  private int partitions;
 
   /** The partials that were last read, without their sums. */
   private PartialSelection selection;
@@ -100,26 +102,62 @@ final class WindowRecountState {
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
 
-    known =
-        reader.extentsOfPublished(
-            context.history().get(), windowMs, windowMs + job.windowLengthMs());
-    reader.findings(job).losses().forEach(known::add);
-    if (!known.has(windowMs)) {
-      obstacle = Optional.of(UnrecountableReason.NO_DECISION);
-    } else if (!known.lostWindows().isEmpty()) {
-      obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
-    } else if (!isOnlySearched()) {
+    obstacles = new SourceObstacles(job);
+    PublishedOffsetRanges ofAll = knownTo(reader, job);
+    inputId = ofAll.input().id();
+    known = ofWholeSources(ofAll, job);
+    if (obstacles.ofEveryQuery().isPresent()) {
+      return;
+    }
+    if (!isOnlySearched()) {
       // Cuts leave no stragglers.
       awaitedMs = version.byArrival() ? awaitedMs : awaited(laterEdges, job);
-      IntStream.range(0, known.partitionsToRead(windowMs))
+      partitions = ofAll.partitionsToRead(windowMs);
+      IntStream.range(0, partitions)
+          .filter(p -> !obstacles.stopsPartition(p))
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
       reader.addOlderEnds(context.history().get(), windowMs, known).forEach(this::beginAt);
-    } else if (!version.byArrival()) {
+    } else if (!version.byArrival() && obstacles.any().isEmpty()) {
       laterEdges.complete(known);
       stragglersBefore =
           new StragglerSearch(context.kafka(), context.admin(), context.partitions(), version)
               .before(windowMs, known);
     }
+  }
+
+  private PublishedOffsetRanges knownTo(JobTopicRangeReader ofSources, Job job) {
+    var found =
+        ofSources.extentsOfPublished(
+            context.history().get(), windowMs, windowMs + job.windowLengthMs());
+    ofSources.findings(job).losses().forEach(found::add);
+    return found;
+  }
+
+  /** Notes the sources that have lost input, and gives what is known of the others. */
+  private PublishedOffsetRanges ofWholeSources(PublishedOffsetRanges ofAll, Job job) {
+    if (!ofAll.has(windowMs)) {
+      obstacles.addToAll(UnrecountableReason.NO_DECISION);
+    } else if (!isWhole(ofAll)) {
+      obstacles
+          .sources()
+          .filter(
+              source ->
+                  job.sources().count() == 1 || !isWhole(knownTo(reader.only(1L << source), job)))
+          .forEach(source -> obstacles.add(source, UnrecountableReason.INPUT_LOST));
+      PublishedOffsetRanges rest =
+          obstacles.ofEveryQuery().isPresent()
+              ? ofAll
+              : knownTo(reader.only(obstacles.wholeSources()), job);
+      if (isWhole(rest)) {
+        return rest;
+      }
+      obstacles.addToAll(UnrecountableReason.INPUT_LOST);
+    }
+    return ofAll;
+  }
+
+  private boolean isWhole(PublishedOffsetRanges found) {
+    return found.has(windowMs) && found.lostWindows().isEmpty();
   }
 
   private void beginAt(int partition, long offset) {
@@ -172,8 +210,14 @@ final class WindowRecountState {
     if (report.requestId() == requestId && wanted.remove(report.partition()) != null) {
       spanIds.put(report.partition(), report.spanId());
       if (report.obstacle().isPresent()) {
-        obstacle = report.obstacle();
-        wanted.clear();
+        int source = compiled.job().sourceOf(report.partition());
+        if (source == Sources.NONE) {
+          obstacles.addToAll(report.obstacle().get());
+        } else {
+          obstacles.add(source, report.obstacle().get());
+        }
+        wanted.keySet().removeIf(obstacles::stopsPartition);
+        spanIds.keySet().removeIf(obstacles::stopsPartition);
       }
     }
   }
@@ -189,7 +233,7 @@ final class WindowRecountState {
 
   /** Why some of the records that it has given are not a recount. */
   Optional<UnrecountableReason> obstacle() {
-    return anyTooLarge ? Optional.of(UnrecountableReason.TOO_LARGE) : obstacle;
+    return anyTooLarge ? Optional.of(UnrecountableReason.TOO_LARGE) : obstacles.any();
   }
 
   /**
@@ -216,14 +260,14 @@ final class WindowRecountState {
       Records none = Records.of(List.of());
       return Optional.of(new ShardRecount(none, none, stragglersBefore));
     }
-    if (obstacle.isPresent()) {
-      return Optional.of(unrecountable(shard, obstacle.get(), spool));
+    if (obstacles.ofEveryQuery().isPresent()) {
+      return Optional.of(unrecountable(shard, obstacles.ofEveryQuery().get(), spool));
     }
     if (shard == 0
         && !reader
             .input(context.history().get(), context.history().get().at(windowMs))
             .id()
-            .equals(known.input().id())) {
+            .equals(inputId)) {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(context.heapFor(HeapShare.RECOUNT));
@@ -238,14 +282,16 @@ final class WindowRecountState {
   private ShardRecount records(
       RecountAssembler.Recount recount, RecountAssembler assembler, RecordSpool spool) {
     long endMs = windowMs + compiled.job().windowLengthMs();
-    Stragglers stragglers = known.stragglers(windowMs, selection.used(spanIds.size()));
+    Stragglers stragglers = known.stragglers(windowMs, selection.used(partitions));
     Result result =
         recount
             .result()
             .withEdges(context.source().edgesOfRecount(windowMs, endMs))
             .withStragglers(
                 new Stragglers(stragglers.before(), stragglers.included() + lateSchemas));
-    tellMergers(result.shard(), recount.largest());
+    if (obstacles.any().isEmpty()) {
+      tellMergers(result.shard(), recount.largest());
+    }
     List<Records> records = new ArrayList<>();
     for (int query = 0; query < result.answers().size(); query++) {
       Result.Answer answer = result.answers().get(query);
@@ -256,12 +302,21 @@ final class WindowRecountState {
       }
     }
     stragglersBefore = stragglers.before();
-    return shardRecount(Records.of(records), PaneResult.ofRecount(result), spool);
+    PaneResult pane =
+        obstacles
+            .ofPane()
+            .map(why -> PaneResult.unrecountable(windowMs, result.shard(), why))
+            .orElseGet(() -> PaneResult.ofRecount(result));
+    return shardRecount(Records.of(records), pane, spool);
   }
 
   private Records recordsOf(
       int query, Result result, RecountAssembler assembler, RecordSpool spool) {
     Result.Answer answer = result.answers().get(query);
+    Optional<UnrecountableReason> obstacle = obstacles.of(answer.query());
+    if (obstacle.isPresent()) {
+      return spool.add(unrecountable(result.shard(), answer.query(), obstacle.get()));
+    }
     var spooled = new SpooledAnswer(compiled.job(), partialsFrom.length, result, spool);
     boolean isWhole =
         RecountResultBuilder.isExact(answer)
@@ -301,7 +356,8 @@ final class WindowRecountState {
           return true;
         });
     selection = PartialSelection.of(List.copyOf(headers.values()));
-    return selection.isFinished(spanIds.size()) && selection.partials().size() == headers.size();
+    return selection.isFinished(spanIds.keySet().stream().mapToInt(p -> p))
+        && selection.partials().size() == headers.size();
   }
 
   private boolean wasReported(Partial partial) {

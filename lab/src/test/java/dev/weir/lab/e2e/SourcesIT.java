@@ -97,6 +97,46 @@ class SourcesIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSourceThatIsGoneStopsOnlyItsOwnQueriesRecounts(boolean isReplaced) throws Exception {
+    String plain =
+        "\n"
+            .concat(
+                SPEND
+                    .replace("spend:", "clicked:")
+                    .replace("SUM(cost_micros) AS spent FROM wins", "COUNT(*) AS n FROM clicks"));
+    try (Site site =
+        new Site(
+            folder,
+            "2s",
+            example().replaceFirst("(?s)\nqueries:.*", "\nqueries:" + plain + SPEND))) {
+      site.createInput(1, "LogAppendTime");
+      createClicks(1, "LogAppendTime");
+      site.startNode("--roles", "merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      send(site, 1, 1);
+      site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
+      if (isReplaced) {
+        admin.deleteTopics(List.of(clicks)).all().get();
+        createClicks(1, "LogAppendTime");
+      } else {
+        site.expire(clicks);
+      }
+
+      site.startNode("--roles", "reader");
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> Impressions.total(site.results(site.topics().recounts()), "spent") == spent);
+      assertThat(site.results(site.topics().recounts()))
+          .extracting(RawResultRecord::json)
+          .filteredOn(json -> json.has("unrecountable"))
+          .isNotEmpty()
+          .allMatch(json -> json.get("query").asText().equals("clicked"));
+    }
+  }
+
   @Test
   void aLightSourceIsRecountedOnceDecisionsHaveExpired() throws Exception {
     try (Site site = new Site(folder, "30s", example())) {
