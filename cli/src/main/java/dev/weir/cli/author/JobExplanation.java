@@ -110,14 +110,7 @@ public final class JobExplanation {
     if (query.composition().isPresent()) {
       CompositionExplanation.of(job, composition).forEach(line -> lines.add("  " + line));
       if (!stated.groupBy().isEmpty()) {
-        lines.add(
-            "  About %d groups can have events in any %s, or %d in a heap of 16 GiB. With more, windows are flagged and never exact."
-                .formatted(
-                    new Composer(compiled, 1, 0).roomInGroups(query.name()),
-                    duration(composition.windows().sliceMs()),
-                    new Composer(compiled, 1, 0)
-                        .withRoom(Composer.MOST_ROOM_BYTES)
-                        .roomInGroups(query.name())));
+        describeRoom(query.name(), composition.windows());
       }
     }
     if (output.breakdown()) {
@@ -263,5 +256,25 @@ public final class JobExplanation {
 
   private static String percent(double share) {
     return BigDecimal.valueOf(share).movePointRight(2).stripTrailingZeros().toPlainString();
+  }
+
+  private void describeRoom(String query, WindowSpec windows) {
+    Composer small = new Composer(compiled, 1, 0);
+    Composer large = small.withRoom(Composer.MOST_ROOM_BYTES);
+    lines.add(
+        "  About %d groups can have events in any %s, or %d in a heap of 16 GiB. With more, windows are flagged and never exact."
+            .formatted(
+                small.roomInGroupsOfWindow(query),
+                duration(windows.sizeMs()),
+                large.roomInGroupsOfWindow(query)));
+    if (small.roomInGroups(query) < small.roomInGroupsOfWindow(query)
+        || large.roomInGroups(query) < large.roomInGroupsOfWindow(query)) {
+      lines.add(
+          "  In any %s the limits are %d and %d."
+              .formatted(
+                  duration(windows.sliceMs()),
+                  small.roomInGroups(query),
+                  large.roomInGroups(query)));
+    }
   }
 }

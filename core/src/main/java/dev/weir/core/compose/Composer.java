@@ -44,7 +44,8 @@ public final class Composer {
     /**
      * Whether a window that closes with a pane is wanted.
      *
-     * @param wasInexact whether some of its panes are recounts, or are missing input
+     * @param wasInexact whether some of its panes are recounts, or are missing input, or it had too
+     *     many groups
      */
     boolean wants(long paneEndMs, boolean wasInexact);
   }
@@ -58,6 +59,7 @@ public final class Composer {
   private Map<String, QueryComposer> queries;
   private long nextPaneMs;
   private boolean ofRecounts;
+  private final List<LeadOut> leadOuts = new ArrayList<>();
 
   /** For a job that is never changed, and whose first pane starts at this time. */
   public Composer(CompiledJob compiled, int shards, long firstPaneMs) {
@@ -86,7 +88,7 @@ public final class Composer {
    * One that needs exact panes. Where recounts are turned on, it drops the estimates that its open
    * windows hold, and asks for a {@link LeadIn} in their place.
    */
-  static Composer ofRecounts(JobVersions versions, int shards, long mostBytes) {
+  public static Composer ofRecounts(JobVersions versions, int shards, long mostBytes) {
     Composer composer = new Composer(versions, shards, mostBytes);
     composer.ofRecounts = true;
     return composer;
@@ -196,11 +198,29 @@ public final class Composer {
     for (QueryComposer query : queries.values()) {
       query.add(paneMs, panes, withRows);
       closed.addAll(query.close(nextPaneMs, demand));
-      if (hasNoSuccessor(query)) {
-        closed.addAll(query.closeForGood(nextPaneMs, demand));
+      if (hasNoSuccessor(query) && needsLeadOut(query, demand)) {
+        leadOuts.add(new LeadOut(query, version, nextPaneMs));
+      } else if (hasNoSuccessor(query)) {
+        closed.addAll(query.closeForGood(nextPaneMs, nextPaneMs, demand));
       }
     }
     return closed;
+  }
+
+  private boolean needsLeadOut(QueryComposer query, Demand demand) {
+    return ofRecounts
+        && hasRecounts()
+        && query.closeMs(nextPaneMs) > nextPaneMs
+        && demand.wants(nextPaneMs, true);
+  }
+
+  /**
+   * Hands over the queries that ended with the last pane, and whose last windows need later ones.
+   */
+  public List<LeadOut> takeLeadOuts() {
+    List<LeadOut> taken = List.copyOf(leadOuts);
+    leadOuts.clear();
+    return taken;
   }
 
   /** Whether the version has just ended, and the next composes no query of this name. */
@@ -217,6 +237,11 @@ public final class Composer {
   /** About how many groups can have events in one slice of a query, and all be kept. */
   public long roomInGroups(String query) {
     return queries.get(query).roomInGroups();
+  }
+
+  /** The same for a whole window. */
+  public long roomInGroupsOfWindow(String query) {
+    return queries.get(query).roomInGroupsOfWindow();
   }
 
   boolean holdsPackedSlices() {

@@ -54,7 +54,7 @@ public interface ComposerLog extends FencedLog {
   boolean hasPassedRecount(int feed, long paneMs);
 
   /**
-   * Computes a pane exactly, as a version of the job would have. One from before that version is
+   * Computes a pane exactly, as a version of the job would have. One from outside that version is
    * good only for the given query. It gives every shard's result, or nothing if it is too soon.
    */
   Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs);

@@ -82,6 +82,7 @@ public final class ComposerReplica {
   private Composer composer;
   private PaneAssembler assembler;
   private Optional<LeadIn> leadIn = Optional.empty();
+  private Optional<PendingLeadOuts> leadOuts = Optional.empty();
 
   /** The windows that closed with the last pane. It takes no other until they are published. */
   private List<ComposedWindow> inHand = List.of();
@@ -173,12 +174,16 @@ public final class ComposerReplica {
       return OptionalLong.empty();
     }
     return OptionalLong.of(
-        inHand.isEmpty() ? Math.max(publishedToMs, composer.nextPaneMs()) : inHandClosedMs - 1);
+        owesWindows() ? inHandClosedMs - 1 : Math.max(publishedToMs, composer.nextPaneMs()));
+  }
+
+  private boolean owesWindows() {
+    return !inHand.isEmpty() || leadOuts.isPresent();
   }
 
   /** False while all is published and the job's latest version has no composed query. */
   public boolean hasWork() {
-    return composer == null || !inHand.isEmpty() || composer.version().compiled().job().composes();
+    return composer == null || owesWindows() || composer.version().compiled().job().composes();
   }
 
   private void open() {
@@ -247,6 +252,7 @@ public final class ComposerReplica {
 
   private boolean canBeSaved() {
     return composer.canBeSaved()
+        && leadOuts.isEmpty()
         && leadIn.filter(begun -> begun.query().hasOverdueWindows()).isEmpty();
   }
 
@@ -277,7 +283,19 @@ public final class ComposerReplica {
     return out.seal();
   }
 
+  private boolean advance(PendingLeadOuts pending) {
+    boolean hasAdvanced = pending.advance(log, setup.versions());
+    if (pending.isDone()) {
+      inHand = pending.windows();
+      leadOuts = Optional.empty();
+    }
+    return hasAdvanced;
+  }
+
   private boolean addNextPane() {
+    if (leadOuts.isPresent()) {
+      return advance(leadOuts.get());
+    }
     assembler.follow(composer, log);
     Optional<List<PaneResult>> next = assembler.next(log);
     if (next.isEmpty()) {
@@ -316,6 +334,11 @@ public final class ComposerReplica {
     try {
       inHand = adding.add(panes, withRows, this::isWanted);
       composer = adding;
+      List<LeadOut> ending = adding.takeLeadOuts();
+      if (!ending.isEmpty()) {
+        leadOuts = Optional.of(new PendingLeadOuts(inHand, ending));
+        inHand = List.of();
+      }
     } catch (PaneDeletedException e) {
       // Next time it is found to be lost before any of it is added.
     }
@@ -431,6 +454,7 @@ public final class ComposerReplica {
     @Override
     public void restarted() {
       hasRestarted = true;
+      leadOuts = Optional.empty();
       composer = null;
       leadIn = Optional.empty();
       inHand = List.of();
@@ -440,6 +464,7 @@ public final class ComposerReplica {
     @Override
     public void published(ComposerLedger ledger) {
       publishedToMs = Math.max(publishedToMs, ledger.closedMs());
+      leadOuts = leadOuts.filter(any -> inHandClosedMs > publishedToMs);
       if (inHandClosedMs <= publishedToMs && !inHand.isEmpty()) {
         patience.published(log.nowMs());
         leadership.resultPublished();

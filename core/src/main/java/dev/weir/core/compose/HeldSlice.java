@@ -21,6 +21,9 @@ final class HeldSlice {
   private SliceTotals totals;
   private byte[] packed;
 
+  /** As it was when it was packed. */
+  private Size packedSize;
+
   HeldSlice(PaneColumns columns, int shards, SliceRoom room) {
     this.columns = columns;
     this.shards = shards;
@@ -63,10 +66,20 @@ final class HeldSlice {
       long bytesBefore = bytes();
       totals = out.size() <= room.heldBytes() ? totals : totals.within(fittingBytes);
       if (bytes() >= bytesBefore) {
+        packedSize = size();
         packed = out.toBytes();
         totals = null;
       }
     }
+  }
+
+  /** What its totals take when they are not packed. */
+  record Size(long groups, long bytes, boolean hasDropped) {}
+
+  Size size() {
+    return isPacked()
+        ? packedSize
+        : new Size(totals.groups().size(), totals.bytes(), totals.hasDropped());
   }
 
   boolean isPacked() {

@@ -92,6 +92,13 @@ final class QueryComposer {
     return new SliceTotals(columns, shards, room).roomInGroups();
   }
 
+  /** The same for a whole window. Unless that hops, it is held in one slice. */
+  long roomInGroupsOfWindow() {
+    return windows.kind() == WindowSpec.Kind.HOP
+        ? new SliceTotals(columns, shards, SliceRoom.ofWindow(columns, mostBytes)).roomInGroups()
+        : roomInGroups();
+  }
+
   /**
    * Continues the query of the same name in the previous version. Whatever has changed, it
    * publishes exactly the windows that end after the last one that the previous version closed.
@@ -173,6 +180,10 @@ final class QueryComposer {
       olderPart = null;
       nextEndMs = Math.max(nextEndMs, windows.endAfter(paneMs - composition.closeMs(0)));
     }
+  }
+
+  long closeMs(long endMs) {
+    return composition.closeMs(endMs);
   }
 
   String name() {
@@ -388,13 +399,12 @@ final class QueryComposer {
   }
 
   /**
-   * Closes the windows that have ended by the query's last pane, and would still have taken events.
-   * They are flagged as missing input.
+   * Closes the windows that end by a time, and would still have taken events after the query's last
+   * pane. They are flagged as missing input.
    */
-  List<ComposedWindow> closeForGood(long paneEndMs, Composer.Demand demand) {
+  List<ComposedWindow> closeForGood(long paneEndMs, long lastEndMs, Composer.Demand demand) {
     untilMs = paneEndMs;
-    return close(
-        composition.closeMs(paneEndMs), (any, wasInexact) -> demand.wants(paneEndMs, wasInexact));
+    return close(closeMs(lastEndMs), (any, wasInexact) -> demand.wants(paneEndMs, wasInexact));
   }
 
   private Optional<ComposedWindow> closeWindow(long endMs, Predicate<Boolean> isWanted) {
@@ -419,7 +429,8 @@ final class QueryComposer {
     if (history.firstPaneMs(endMs) < sinceMs || closeMs > untilMs) {
       drawnOn.missUncounted();
     }
-    if (!isWanted.test(drawnOn.recounted || drawnOn.missing > 0)) {
+    if (!isWanted.test(drawnOn.recounted || drawnOn.missing > 0)
+        && !(isWanted.test(true) && isCrowded(startMs, endMs))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -431,6 +442,18 @@ final class QueryComposer {
             endMs - windows.slideMs() <= startedMs
                 ? drawnOn
                 : history.between(closeMs - windows.slideMs(), closeMs)));
+  }
+
+  /**
+   * Whether the next window has lost groups for lack of room. It is added up only if it may have.
+   */
+  private boolean isCrowded(long startMs, long endMs) {
+    var sizes = slices.subMap(startMs, endMs).values().stream().map(HeldSlice::size).toList();
+    SliceRoom whole = SliceRoom.ofWindow(columns, mostBytes);
+    return (sizes.stream().anyMatch(HeldSlice.Size::hasDropped)
+            || sizes.stream().mapToLong(HeldSlice.Size::groups).sum() > whole.groups()
+            || sizes.stream().mapToLong(HeldSlice.Size::bytes).sum() > whole.filledBytes())
+        && totals().hasDropped();
   }
 
   void write(WireWriter out) {

@@ -624,6 +624,19 @@ class ComposerReplicaTest {
   }
 
   @Test
+  void aWindowOfExactPanesThatHadTooManyGroupsIsSaidToBeTooLarge() {
+    roomBytes = 1 << 20;
+    namePadding = "x".repeat(600_000);
+    begin(2 * SHARDS, 1);
+
+    runPanes(0, 12, new Node(true));
+
+    assertThat(topics.published.stream().map(each -> each.window().unrecountable()))
+        .isNotEmpty()
+        .containsOnly(Optional.of(UnrecountableReason.TOO_LARGE));
+  }
+
+  @Test
   void aWindowIsRecountedOnceAllItsEstimatedPanesAre() {
     begin(2 * SHARDS, 1);
     Node node = new Node(true);

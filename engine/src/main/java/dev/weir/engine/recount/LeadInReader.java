@@ -4,17 +4,20 @@ import dev.weir.core.compose.Handover;
 import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.Job;
+import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.query.table.FollowedTable;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Gives a composer the panes from before a version of the job, those of its own that are gone, or
- * those of a correction. It reads as many at a time as take little memory and time, since a day has
- * tens of thousands, and each read must first look up its decisions and offsets. One thread owns an
- * instance.
+ * Gives a composer the panes from before or after a version of the job, those of its own that are
+ * gone, or those of a correction. It reads as many at a time as take little memory and time, since
+ * a day has tens of thousands, and each read must first look up its decisions and offsets. One
+ * thread owns an instance.
  */
 public final class LeadInReader {
 
@@ -22,6 +25,9 @@ public final class LeadInReader {
 
   /** The next run is twice as long if this one was read faster. */
   private static final long QUICK_MS = 10_000;
+
+  private static final long RESULT_PATIENCE_MS = 3_600_000;
+  private static final long LOOK_AGAIN_MS = 500;
 
   private record Wanted(long versionMs, String query, long untilMs, boolean isGone) {}
 
@@ -45,6 +51,9 @@ public final class LeadInReader {
   /** Every shard's result, or nothing if it is too soon, or if it must be asked again. */
   public Optional<List<PaneResult>> pane(JobVersions.Version version, String query, long paneMs) {
     JobHistory history = context.history().get();
+    if (history.at(paneMs).firstWindowMs() > version.firstMs()) {
+      return paneAfter(version, query, paneMs);
+    }
     boolean isGone = paneMs >= version.firstMs();
     long untilMs = isGone ? history.endMs(history.at(paneMs)) : version.firstMs();
     return pane(version, paneMs, new Wanted(version.firstMs(), query, untilMs, isGone));
@@ -65,6 +74,42 @@ public final class LeadInReader {
     Optional<List<PaneResult>> pane = run.map(read -> read.pane(paneMs));
     run = run.filter(read -> read.has(paneMs + version.compiled().job().windowLengthMs()));
     return pane;
+  }
+
+  private Optional<List<PaneResult>> paneAfter(
+      JobVersions.Version version, String query, long paneMs) {
+    JobHistory history = context.history().get();
+    Job job = history.jobAt(version.firstMs());
+    long endMs = paneMs + job.windowLengthMs();
+    if (!history.between(paneMs, endMs).stream()
+        .allMatch(
+            later -> FollowedTable.of(history.job(later)).containsAll(FollowedTable.of(job)))) {
+      return Optional.of(
+          List.of(PaneResult.unrecountable(paneMs, 0, UnrecountableReason.NO_DECISION)));
+    }
+    return awaitsResults(history, paneMs, endMs)
+        ? Optional.empty()
+        : pane(version, query, paneMs, endMs);
+  }
+
+  /** Whether a result for some of a time has yet to say which offsets that had. */
+  private boolean awaitsResults(JobHistory history, long fromMs, long toMs) {
+    for (long timeMs = fromMs; timeMs < toMs; ) {
+      Job job = history.jobAt(timeMs);
+      long windowMs = job.windowOf(timeMs);
+      timeMs = windowMs + job.windowLengthMs();
+      long overdueMs = context.clock().nowMs() - timeMs;
+      if (overdueMs < 0) {
+        return true;
+      }
+      try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
+        if (overdueMs < RESULT_PATIENCE_MS && !reader.extents(history, windowMs).has(windowMs)) {
+          WorkerThread.rest(LOOK_AGAIN_MS);
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private Optional<LeadInRecount> readFrom(long paneMs) {

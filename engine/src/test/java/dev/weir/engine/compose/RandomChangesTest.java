@@ -19,7 +19,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Results, recounts and bills against the log, through random sequences of changes to a query's
@@ -128,10 +127,6 @@ class RandomChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Known issue: CHANGE-1, the last windows of a query in event time are never recounted",
-      withExceptions = AssertionError.class)
   void aWindowThatAChangeClosedEarlyIsRecountedToo() {
     forEachJob(
         false,

@@ -9,6 +9,7 @@ import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.Handover;
 import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.LeadIn;
+import dev.weir.core.compose.LeadOut;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
@@ -103,7 +104,10 @@ public final class RandomlyChangedJob {
 
   /** The results, or else the recounts, in the order of their publication. */
   public List<Published> publish(boolean recounts) {
-    Composer composer = new Composer(versions, 1);
+    Composer composer =
+        recounts
+            ? Composer.ofRecounts(versions, 1, Composer.LEAST_ROOM_BYTES)
+            : new Composer(versions, 1);
     List<Published> all = new ArrayList<>();
     for (long paneMs = START_MS; paneMs < endMs; ) {
       Job job = versions.at(paneMs).compiled().job();
@@ -113,7 +117,9 @@ public final class RandomlyChangedJob {
         while (recounts && composer.neededLeadIn().isPresent()) {
           composer.adopt(finish(composer.neededLeadIn().get(), versions.at(paneMs)));
         }
-        for (ComposedWindow window : composer.add(pane(job, paneMs))) {
+        List<ComposedWindow> closed = new ArrayList<>(composer.add(pane(job, paneMs)));
+        composer.takeLeadOuts().forEach(leadOut -> closed.addAll(finish(leadOut)));
+        for (ComposedWindow window : closed) {
           long startMs = window.result().windowMs();
           all.add(new Published(version, query, startMs, window.endMs(), Optional.of(window)));
         }
@@ -146,6 +152,15 @@ public final class RandomlyChangedJob {
       leadIn.add(List.of(PaneResult.of(pane)));
     }
     return leadIn;
+  }
+
+  private List<ComposedWindow> finish(LeadOut leadOut) {
+    var handover = new Handover(versions, leadOut.version(), "q");
+    while (!leadOut.isDone()) {
+      Job job = leadOut.version().compiled().job();
+      leadOut.add(List.of(PaneResult.of(result(job, leadOut.nextPaneMs(), handover::settled))));
+    }
+    return leadOut.windows();
   }
 
   private List<Event> between(long fromMs, long toMs) {

@@ -94,6 +94,36 @@ class ChangedLatenessIT {
     }
   }
 
+  @Test
+  void theLastWindowOfARemovedQueryIsRecountedWithTheEventsThatCameAfterwards() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB.replace("lateness: 9s", "lateness: 20s"));
+        var producer = Impressions.producer(Map.of("linger.ms", 0))) {
+      site.createInput(2, "CreateTime");
+      site.startNodeOn(port, "--start", System.currentTimeMillis() - 60_000);
+      site.awaitWindows(all -> !all.isEmpty());
+      String other =
+          site.jobText()
+              .replace("sales:", "other:")
+              .replace("TUMBLE(sold, ", "TUMBLE(")
+              .replaceAll("(lateness|earliness): .*\n", "");
+      Site.succeed(site.start("apply", "--force", "--job", site.write("other.yaml", other)));
+      long changeMs =
+          JobHistory.read(site.kafka(), site.topics()).orElseThrow().latest().firstWindowMs();
+      await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > changeMs + 1000);
+      long endMs = changeMs - changeMs % 4000;
+      String sale = "{\"shop\":\"a\",\"sold\":%d}".formatted(endMs - 1);
+      producer.send(new ProducerRecord<>(site.input(), sale)).get();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> Impressions.total(site.results(site.topics().recounts()), "n") == 1);
+
+      assertThat(site.run("recount", "--query", "sales", "--from", endMs - 4000, "--to", endMs))
+          .contains("\"a\",1");
+      site.verify();
+    }
+  }
+
   private void sendUntil(Site site, Producer<String, String> producer, Callable<Boolean> isDone) {
     await()
         .atMost(Site.PATIENCE)
