@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
@@ -55,9 +56,19 @@ final class ConditionTranslator {
     List<Expression> computed = new ArrayList<>();
     BranchNeeds branches = new BranchNeeds(scope);
     for (Expression part : conjuncts(clause).toList()) {
-      plain(part, false)
-          .filter(any -> !branches.mayFail(part))
-          .ifPresentOrElse(parts::add, () -> computed.add(part));
+      Optional<Condition> plain = plain(part, false);
+      Set<Integer> unsafe = branches.unsafeIn(part);
+      if (plain.isEmpty()) {
+        computed.add(part);
+      } else if (unsafe.isEmpty()) {
+        parts.add(plain.get());
+      } else { // It guards whatever needs the same columns of a union, even if that comes first.
+        long unrelated =
+            computed.stream()
+                .takeWhile(each -> !branches.unsafeIn(each).containsAll(unsafe))
+                .count();
+        computed.add((int) unrelated, part);
+      }
     }
     for (Expression part : computed) {
       Condition needed = all(List.of(reached, all(parts)));

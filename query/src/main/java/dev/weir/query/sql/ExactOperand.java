@@ -6,14 +6,21 @@ import dev.weir.core.job.Misreading;
 import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.CaseExpression;
 import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.NullValue;
 import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.WhenClause;
 import net.sf.jsqlparser.expression.operators.arithmetic.Division;
 import net.sf.jsqlparser.expression.operators.arithmetic.Multiplication;
+import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
 
 /**
  * An aggregate's operand as an exact number times a constant. SQL types {@code price / 100} or
@@ -29,27 +36,28 @@ record ExactOperand(Expression value, RationalFactor factor) {
   }
 
   private static boolean isExact(Expression expression, FieldResolver scope) {
-    return scope.isExactNumber(expression)
-        && !(roundsAQuotient(expression, scope) && curesQuotient(expression, scope));
-  }
-
-  /** Older rules keep such a quotient, which is harmless if no digit is ever dropped. */
-  private static boolean curesQuotient(Expression expression, FieldResolver scope) {
-    boolean isCurrent = scope.schema().rules() == JobFileRules.CURRENT;
-    if (!isCurrent
-        && !(SqlParsing.unwrap(expression) instanceof Division quotient
-            && keepsAllDigits(quotient, scope))) {
+    if (!scope.isExactNumber(expression)) {
+      return false;
+    }
+    List<Division> quotients = quotientsIn(expression, scope).toList();
+    if (scope.schema().rules() == JobFileRules.CURRENT) {
+      return quotients.isEmpty();
+    }
+    if (!quotients.stream().allMatch(each -> keepsAllDigits(each, scope))) {
       scope.schema().note(Misreading.QUOTIENT);
     }
-    return isCurrent;
+    return true;
   }
 
   private static boolean keepsAllDigits(Division quotient, FieldResolver scope) {
     Expression dividend = quotient.getLeftExpression();
+    if (!scope.isExactNumber(quotient) || !scope.isExactNumber(dividend)) {
+      return false;
+    }
     int gained =
         scope.compiled(quotient, Condition.NEVER).scale()
             - scope.compiled(dividend, Condition.NEVER).scale();
-    return !roundsAQuotient(dividend, scope)
+    return quotientsIn(dividend, scope).allMatch(each -> keepsAllDigits(each, scope))
         && SqlParsing.number(SqlParsing.unwrap(quotient.getRightExpression()))
             .filter(
                 by ->
@@ -58,19 +66,66 @@ record ExactOperand(Expression value, RationalFactor factor) {
             .isPresent();
   }
 
-  /** Whether its arithmetic divides by a constant into a decimal, whose type has few digits. */
-  private static boolean roundsAQuotient(Expression wrapped, FieldResolver scope) {
+  /** Where it divides by a constant into a decimal, whose type has few digits. */
+  private static Stream<Division> quotientsIn(Expression wrapped, FieldResolver scope) {
     Expression expression = SqlParsing.unwrap(wrapped);
-    if (expression instanceof SignedExpression signed) {
-      return roundsAQuotient(signed.getExpression(), scope);
-    } else if (expression instanceof Division quotient) {
-      return SqlParsing.columnsIn(quotient.getRightExpression()).isEmpty()
-          && !scope.isInteger(quotient);
+    List<Expression> operands = choicesOf(expression);
+    if (expression instanceof Division quotient) {
+      boolean byConstant = SqlParsing.columnsIn(quotient.getRightExpression()).isEmpty();
+      return byConstant && !scope.isInteger(quotient) ? Stream.of(quotient) : Stream.empty();
+    } else if (expression instanceof SignedExpression signed) {
+      operands = List.of(signed.getExpression());
+    } else if (expression instanceof BinaryExpression pair
+        && List.of("+", "-", "*").contains(pair.getStringExpression())) {
+      operands = List.of(pair.getLeftExpression(), pair.getRightExpression());
     }
-    return expression instanceof BinaryExpression pair
-        && List.of("+", "-", "*").contains(pair.getStringExpression())
-        && (roundsAQuotient(pair.getLeftExpression(), scope)
-            || roundsAQuotient(pair.getRightExpression(), scope));
+    return operands.stream().flatMap(each -> quotientsIn(each, scope));
+  }
+
+  /** The operands of a function that a common, positive factor can be taken out of. */
+  private static List<Expression> choicesOf(Expression expression) {
+    if (expression instanceof CaseExpression cases) {
+      return Stream.concat(
+              cases.getWhenClauses().stream().map(WhenClause::getThenExpression),
+              Stream.ofNullable(cases.getElseExpression()))
+          .toList();
+    }
+    if (expression instanceof Function call
+        && call.getParameters() != null
+        && call.getName().matches("(?i)IF|IFNULL|NULLIF|COALESCE|GREATEST|LEAST|ABS")) {
+      return call.getParameters().stream()
+          .skip(call.getName().equalsIgnoreCase("IF") ? 1 : 0)
+          .<Expression>map(each -> each)
+          .toList();
+    }
+    return List.of();
+  }
+
+  private static Optional<ExactOperand> rewriteChoices(Expression written, FieldResolver scope) {
+    List<ExactOperand> choices =
+        choicesOf(written).stream().flatMap(each -> rewrite(each, scope).stream()).toList();
+    if (choices.isEmpty() || choices.size() < choicesOf(written).size()) {
+      return Optional.empty();
+    }
+    RationalFactor common =
+        choices.stream().map(ExactOperand::factor).reduce(ExactOperand::commonFactor).orElseThrow();
+    List<Expression> values = new ArrayList<>();
+    choices.forEach(each -> values.add(SqlParsing.expression(each.inUnitsOf(common))));
+    Expression copy = SqlParsing.expression(written.toString());
+    if (copy instanceof CaseExpression cases) {
+      cases.getWhenClauses().forEach(when -> when.setThenExpression(values.remove(0)));
+      values.forEach(cases::setElseExpression);
+    } else if (copy instanceof Function call) {
+      values.addAll(
+          0, call.getParameters().subList(0, call.getParameters().size() - values.size()));
+      call.setParameters(new ExpressionList<>(values));
+    }
+    return Optional.of(exact(copy.toString(), common));
+  }
+
+  /** One of which both are whole multiples. */
+  private static RationalFactor commonFactor(RationalFactor one, RationalFactor other) {
+    return one.times(new RationalFactor(BigInteger.ONE, one.times(other.inverse()).numerator()));
   }
 
   private static Optional<ExactOperand> rewrite(Expression wrapped, FieldResolver scope) {
@@ -98,7 +153,9 @@ record ExactOperand(Expression value, RationalFactor factor) {
                   rewrite(pair.getRightExpression(), scope)
                       .flatMap(right -> left.combine(pair.getStringExpression(), right)));
     }
-    return Optional.empty();
+    return expression instanceof NullValue
+        ? Optional.of(exact("CAST(NULL AS BIGINT)", RationalFactor.ONE))
+        : rewriteChoices(expression, scope);
   }
 
   /** Such as {@code 60.0 * 60}, which must become a factor to serve as a divisor. */
@@ -122,16 +179,9 @@ record ExactOperand(Expression value, RationalFactor factor) {
       case "/" ->
           byConstant ? Optional.of(times(right.value, right.factor.inverse())) : Optional.empty();
       case "+", "-" -> {
-        // With a common factor, each side is multiplied by a whole number.
-        RationalFactor ratio = factor.times(right.factor.inverse());
+        RationalFactor common = commonFactor(factor, right.factor);
         yield Optional.of(
-            exact(
-                multiple(ratio.numerator())
-                    + " "
-                    + operator
-                    + " "
-                    + right.multiple(ratio.denominator()),
-                factor.times(new RationalFactor(BigInteger.ONE, ratio.numerator()))));
+            exact(inUnitsOf(common) + " " + operator + " " + right.inUnitsOf(common), common));
       }
       default -> Optional.empty();
     };
@@ -145,7 +195,8 @@ record ExactOperand(Expression value, RationalFactor factor) {
     return exact("(" + value + ") * (" + other + ")", product);
   }
 
-  private String multiple(BigInteger times) {
+  private String inUnitsOf(RationalFactor unit) {
+    BigInteger times = factor.times(unit.inverse()).numerator();
     return "(" + value + ") * CAST(" + times + " AS BIGINT)";
   }
 

@@ -81,7 +81,10 @@ final class SubqueryColumns {
       return passed;
     }
     Optional<Expression> aliased = aliased(column, selected);
-    if (aliased.isEmpty() && !passesAll) {
+    // The parser takes some units of time for columns.
+    boolean isUnit =
+        name.matches("(?i)(MILLI|MICRO|NANO)SECOND|WEEK|QUARTER") && scope.find(name) < 0;
+    if (aliased.isEmpty() && !passesAll && !isUnit) {
       List<String> names = items.stream().flatMap(SubqueryColumns::nameOf).toList();
       throw new SqlException(
           "the subquery has no column " + name, SpellingSuggestions.hint(name, names));

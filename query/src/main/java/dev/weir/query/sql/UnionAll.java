@@ -3,6 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.JobSource.Value;
 import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SourceChoice;
@@ -12,9 +13,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.NullValue;
@@ -38,6 +42,11 @@ final class UnionAll {
 
   /** What a branch gives to a column. The field describes it, and is null for SQL's NULL. */
   private record Given(Field field, Value value, Expression expression) {}
+
+  /** The types of a NULL that keep its column from being divided as an integer. */
+  private static final Pattern FRACTIONAL =
+      Pattern.compile(
+          "(?i)DOUBLE|FLOAT|REAL|(DECIMAL|DEC|NUMERIC)( ?\\(\\d+, ?(?<scale>[1-9])\\))?");
 
   private final SqlTableSchema schema;
   private final List<Branch> branches;
@@ -156,6 +165,11 @@ final class UnionAll {
     if (column == null) {
       throw new SqlException(name + " is NULL in every SELECT", "Remove it.");
     }
+    if (column.type() == Field.Type.INTEGER
+        && given.stream()
+            .anyMatch(one -> one.field == null && fractionalType(one.expression).lookingAt())) {
+      schema.note(Misreading.TYPED_NULL);
+    }
     column = bySource.containsValue(Value.always(null)) ? column.asOptional() : column;
     int field = schema.addChoice(column.named(name), new SourceChoice(bySource));
     origins.putIfAbsent(field, computed);
@@ -172,18 +186,18 @@ final class UnionAll {
     return SourceTables.spanning(sofar == null ? next : sofar, next);
   }
 
-  private static Given given(Branch branch, Expression expression) {
-    Expression bare =
-        expression instanceof CastExpression cast ? cast.getLeftExpression() : expression;
-    boolean givesScale =
-        expression instanceof CastExpression typed
-            && typed
-                .getColDataType()
-                .toString()
-                .matches("(?i)(DECIMAL|DEC|NUMERIC) ?\\(\\d+, ?[1-9]\\)");
-    if (bare instanceof NullValue
-        && !(givesScale && branch.scope.schema().cures(Misreading.TYPED_NULL))) {
-      return new Given(null, Value.always(null), expression);
+  private static Given given(Branch branch, Expression written) {
+    Expression expression = written;
+    Expression bare = written instanceof CastExpression cast ? cast.getLeftExpression() : written;
+    if (bare instanceof NullValue) {
+      Matcher type = fractionalType(written);
+      if (!type.lookingAt() || branch.scope.schema().rules() != JobFileRules.CURRENT) {
+        return new Given(null, Value.always(null), written);
+      }
+      expression =
+          SqlParsing.expression(
+              "CAST(NULL AS DECIMAL(18, %s))"
+                  .formatted(Objects.requireNonNullElse(type.group("scale"), "1")));
     }
     if (!(expression instanceof Column)) {
       Field computed = branch.scope.compiled(expression, branch.rows);
@@ -194,6 +208,11 @@ final class UnionAll {
     }
     int field = branch.scope.fieldOf(expression, Condition.NEVER); // Until the query uses it.
     return new Given(branch.scope.field(field), Value.of(field), expression);
+  }
+
+  private static Matcher fractionalType(Expression written) {
+    return FRACTIONAL.matcher(
+        written instanceof CastExpression cast ? cast.getColDataType().toString() : "");
   }
 
   private static Given constant(Field typed, FieldFormula formula, Expression expression) {
@@ -211,7 +230,7 @@ final class UnionAll {
             typed.type(),
             typed.scale(),
             typed.isNumeric() ? units : typed.min(),
-            typed.isNumeric() ? units : typed.max(),
+            typed.isNumeric() ? (units == 0 ? 1 : units) : typed.max(), // No cap may be 0.
             List.of(),
             false,
             Optional.empty(),

@@ -68,6 +68,12 @@ class SqlMeaningTest {
           SELECT g, SUM(won) FILTER (WHERE cost > 500), SUM(won) FILTER (WHERE cost < 5) FROM (SELECT g, cost, 1 AS won FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | a=null,0
           SELECT g, SUM(cost / 3300.0), MAX(1 + cost / 3.0), SUM(cost / 3) FROM wins GROUP BY W, g | a=0.0333333333333,34.3333333333,36
           SELECT g, SUM(v / 4) FROM (SELECT g, cost AS v FROM wins UNION ALL SELECT g, CAST(NULL AS DECIMAL(9, 2)) FROM fees) GROUP BY W, g | a=27.5
+          SELECT g, SUM(v / 4), SUM(w / 4) FROM (SELECT g, cost AS v, cost AS w FROM wins UNION ALL SELECT g, CAST(NULL AS DOUBLE), CAST(NULL AS DECIMAL) FROM fees) GROUP BY W, g | a=27.5,27.5
+          SELECT g, SUM(v) FILTER (WHERE cost > 5) FROM (SELECT g, cost, 0 AS v FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | a=0
+          SELECT g, SUM(COALESCE(cost / 3300.0, 0)), SUM(CASE WHEN views > 0 THEN cost / 3.0 ELSE 0.5 END), AVG(IF(views > 0, ABS(-cost / 3.0), NULL)) FROM wins GROUP BY W, g | a=0.0333333333333,33.8333333333,33.3333333333
+          SELECT g, SUM(cost), COUNT(*) FILTER (WHERE cost / v > 1 AND v > 0) FROM (SELECT g, cost, views * 2 AS v FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | a=111,1
+          SELECT g, SUM(CAST(10 / (v / 2) AS DECIMAL(18, 2))) FROM (SELECT g, views + 1 AS v FROM wins UNION ALL SELECT g, CAST(cost AS DECIMAL(9, 0)) FROM fees) GROUP BY W, g | a=46.67
+          SELECT g, MAX(TIMESTAMPDIFF(MILLISECOND, FLOOR(t TO WEEK), t)) FROM (SELECT g, TO_TIMESTAMP_LTZ(cost, 3) AS t FROM wins) GROUP BY W, g | a=345600100
           """)
   void aQueryMeansWhatItDoesInSql(String sql, String expected) {
     assertAnswers(job(TWO, sql), expected, 0, WINS, FEES);
@@ -95,6 +101,14 @@ class SqlMeaningTest {
         "WITH e AS (SELECT g, cost, views, ABS(cost / views) AS unit FROM wins"
             + " UNION ALL SELECT g, cost, 0, 0 FROM fees) SELECT g, %s GROUP BY W, g";
     assertAnswers(job(TWO, with.formatted(rest)), expected, invalid, WINS, FEES);
+  }
+
+  @Test
+  void aValueThatAUnionsColumnCannotHoldIsNeverTakenForZero() {
+    String sql =
+        "SELECT g, COUNT(*) FILTER (WHERE v + 1 > 5) FROM (SELECT g, cost * 100000000.000000001 AS v FROM wins UNION ALL SELECT g, cost FROM fees) GROUP BY W, g";
+
+    assertAnswers(job(TWO, sql), "a=1", 1, WINS, FEES);
   }
 
   @Test
@@ -236,7 +250,8 @@ class SqlMeaningTest {
           SELECT g, SUM(v / 4) FROM (SELECT g, cost AS v FROM wins UNION ALL SELECT g, CAST(NULL AS DECIMAL(9, 2)) FROM fees) GROUP BY W, g | TYPED_NULL
           SELECT g, SUM(won) FILTER (WHERE cost > 500) FROM (SELECT g, cost, 1 AS won FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | CONSTANT_SUM
           WITH owners AS (SELECT * FROM owners WHERE id = 'b') SELECT COUNT(*) FROM wins JOIN owners ON g = id GROUP BY W | IGNORED_VIEW
-          SELECT g, SUM(cost / 100.0), SUM(cost / 3) FROM wins GROUP BY W, g |
+          SELECT g, SUM(cost / 100.0), SUM(cost / 3), SUM(COALESCE(1 + cost / 8.0, 0)) FROM wins GROUP BY W, g |
+          SELECT g, SUM(v) FROM (SELECT g, cost * 0.01 AS v FROM wins UNION ALL SELECT g, CAST(NULL AS DECIMAL(9, 2)) FROM fees) GROUP BY W, g |
           SELECT g, kind, SUM(cost) FROM (SELECT g, 'w' AS kind, cost FROM wins UNION ALL SELECT g, 'f', cost FROM fees) GROUP BY W, g, kind |
           WITH paid AS (SELECT * FROM wins WHERE status = 'paid') SELECT p.g, SUM(p.cost), SUM(bid.cost) FROM paid p GROUP BY W, p.g |
           SELECT o.status, SUM(w.cost) FROM wins w JOIN owners o ON w.g = o.id GROUP BY W, o.status |
