@@ -156,6 +156,26 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aQueryThatLostOtherEventsDoesNotStandInForABreakdown() throws Exception {
+    served.add(
+        withInvalid(window(0), 1).commit(),
+        log.window(0, 0).phone("c1", Log.bound(500, 400, 600)).commit());
+
+    JsonNode spend =
+        served
+            .get(
+                "/api/queries/"
+                    + Log.JOB.queries().get(1).name()
+                    + "/totals?campaign_id=c1&"
+                    + range(0, 1))
+            .json()
+            .at("/rows/0/measures/spend");
+
+    assertThat(spend.get("estimate").asLong()).isEqualTo(500);
+    assertThat(spend.get("high").asLong()).isGreaterThan(500);
+  }
+
+  @Test
   void lateEventsDegradeTheEarlierWindowsThatMayLackThemAndNoOthers() throws Exception {
     publishInEventTime(
         window ->

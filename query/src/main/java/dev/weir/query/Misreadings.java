@@ -10,7 +10,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.core.job.SourceJobs;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.Validity;
-import dev.weir.query.format.FieldValues;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +62,7 @@ final class Misreadings {
       }
       Job its = SourceJobs.of(alone, source);
       for (Field member : new Validity(its).membersReadBy(its.queries().get(0))) {
-        if (FieldValues.hasLegalNumberForNull(member)) {
+        if (!member.isText() && !member.legalNulls().isEmpty()) {
           found.add(Misreading.NULL_NUMBER);
         }
         // Before format 4, empty text is no value in any build.

@@ -127,11 +127,37 @@ public record Field(
 
   public Field computedBy(FieldComputation how) {
     return new Field(
-        name, List.of(), type, scale, min, max, values, optional, Optional.of(how), reading);
+        name,
+        computation.isPresent() ? path : List.of(),
+        type,
+        scale,
+        min,
+        max,
+        values,
+        optional,
+        Optional.of(how),
+        reading);
   }
 
   Field withoutRows() {
     return computation.map(how -> computedBy(how.withoutRows())).orElse(this);
+  }
+
+  /** Those of the values that stand for null which would otherwise be legal, in order. */
+  public List<String> legalNulls() {
+    return reading.nullIf().stream().filter(this::wouldBeLegal).sorted().toList();
+  }
+
+  private boolean wouldBeLegal(String value) {
+    if (isText()) {
+      return values.isEmpty() || values.contains(value);
+    }
+    try {
+      double units = new BigDecimal(value).scaleByPowerOfTen(scale).doubleValue();
+      return (double) min <= units && units <= (double) max;
+    } catch (NumberFormatException e) {
+      return false;
+    }
   }
 
   public boolean isInHeader() {

@@ -94,13 +94,30 @@ record FieldMeanings(Job job, List<Integer> sources) {
 
   /** A looked-up field is named by its column or its table, and depends on its inputs too. */
   private String byName(Field field) {
-    String inputs =
-        field.computation().stream()
-            .flatMap(computed -> computed.formula().inputs().stream())
-            .map(input -> "(" + of(input) + ")")
+    if (field.computation().isEmpty()) {
+      FieldReading how = field.reading();
+      return typed(
+          field.name()
+              + List.of(
+                  field.path(),
+                  how.header(),
+                  how.unit(),
+                  how.zone().normalized(),
+                  field.legalNulls()),
+          field);
+    }
+    List<Integer> inputs = field.computation().get().formula().inputs();
+    String pairs =
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                i ->
+                    (i < field.path().size() ? field.path().get(i) : "")
+                        + "("
+                        + of(inputs.get(i))
+                        + ")")
             .sorted()
             .collect(joining());
-    return typed(field.name() + field.path() + field.reading().header() + inputs, field);
+    return typed(field.name() + pairs, field);
   }
 
   private static String typed(String what, Field field) {

@@ -133,6 +133,11 @@ public final class Validity {
         .orElse(loosestRule());
   }
 
+  /** Whether every event that is valid for the second query is valid for the first. */
+  public boolean takesEveryEvent(Query query, Query of) {
+    return rules.get(ruleOf(query)).takesEveryEventOf(rules.get(ruleOf(of)));
+  }
+
   /** The fields of events themselves that a query reads, directly or through computed ones. */
   public Set<Field> membersReadBy(Query query) {
     return rules.get(ruleOf(query)).needed.keySet().stream()

@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Validity;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.RangeTotals.Sum;
@@ -42,6 +43,7 @@ record TotalsAdder(
     List<Query> wholes =
         job.queries().stream()
             .filter(other -> QueryAccess.mayRead(job, other, selection.access()))
+            .filter(this::usedTheSameEvents)
             .toList();
     return wholes.stream()
         .flatMap(whole -> withinWholes(whole, by).stream())
@@ -49,6 +51,22 @@ record TotalsAdder(
         .or(() -> wholes.stream().flatMap(whole -> ofWholes(whole, by).stream()).findFirst())
         .or(() -> wholes.stream().flatMap(whole -> limitedBy(whole, by).stream()).findFirst())
         .orElseGet(() -> sum(selection.query(), selection.filter(), by));
+  }
+
+  /** An event may be invalid for one query only, and then the other's sums are no limit. */
+  private boolean usedTheSameEvents(Query whole) {
+    Query parts = selection.query();
+    Validity validity = new Validity(job);
+    boolean takesMore = validity.takesEveryEvent(whole, parts);
+    boolean takesLess = validity.takesEveryEvent(parts, whole);
+    return whole.composition().isEmpty()
+        && ((takesMore && takesLess)
+            || (invalidIn(whole) == invalidIn(parts)
+                && (takesMore || takesLess || invalidIn(whole) == 0)));
+  }
+
+  private long invalidIn(Query query) {
+    return store.totals().unused(query, range.fromMs(), range.toMs()).invalid();
   }
 
   void requireMemory(int[] by) {

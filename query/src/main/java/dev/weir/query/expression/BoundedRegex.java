@@ -142,7 +142,7 @@ final class BoundedRegex {
       BacktrackingSearch search = search(text);
       StringBuilder replaced = new StringBuilder();
       int copied = 0;
-      for (int from = 0; search.find(from); from = Math.max(copied, search.start(0) + 1)) {
+      for (int from = 0; search.find(from); from = after(text, search.start(0), copied)) {
         replaced.append(text, copied, search.start(0)).append(replacement);
         copied = search.end(0);
         TextFunctions.checkGrowth(replaced.length() - copied);
@@ -158,14 +158,24 @@ final class BoundedRegex {
       var matcher = linear.matcher(new MeteredText(text, stepsFor(text) + SPARE_STEPS_TO_REPLACE));
       StringBuilder replaced = new StringBuilder();
       int copied = 0;
-      while (matcher.find()) {
+      int from = 0;
+      while (from <= text.length() && matcher.find(from)) {
         replaced.append(text, copied, matcher.start()).append(replacement);
         copied = matcher.end();
+        from = after(text, matcher.start(), copied);
         TextFunctions.checkGrowth(replaced.length() - copied);
       }
       return replaced.append(text, copied, text.length()).toString();
     } catch (GaveUp e) {
       throw new IllegalArgumentException("replacing would take too long", e);
     }
+  }
+
+  /** Where to look for the next match. An empty one is followed by a whole character. */
+  private static int after(String text, int start, int end) {
+    if (end > start) {
+      return end;
+    }
+    return end < text.length() ? text.offsetByCodePoints(end, 1) : end + 1;
   }
 }

@@ -51,7 +51,6 @@ import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.apache.calcite.sql2rel.ConvertToChecked;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
-import org.apache.calcite.sql2rel.StandardConvertletTable;
 
 /** Has Calcite parse an expression and find its types, with the settings of Flink's dialect. */
 final class CalciteExpressionParser {
@@ -181,7 +180,7 @@ final class CalciteExpressionParser {
         RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), builder);
     RelNode plan =
         new SqlToRelConverter(
-                null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, settings)
+                null, validator, catalog, cluster, new SubsecondDifferences(), settings)
             .convertQuery(select.accept(rewriter), true, true)
             .rel;
     Project checked = (Project) plan.accept(new ConvertToChecked(builder, true));

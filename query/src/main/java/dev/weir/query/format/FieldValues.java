@@ -15,7 +15,6 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -85,16 +84,6 @@ public final class FieldValues {
       }
     }
     return false;
-  }
-
-  /** Whether a number in its {@code null_if} would pass for a value if it were not recognized. */
-  public static boolean hasLegalNumberForNull(Field field) {
-    return !field.isText()
-        && field.reading().nullIf().stream()
-            .map(listed -> numberOf(listed, false))
-            .filter(Objects::nonNull)
-            .mapToDouble(number -> number.scaleByPowerOfTen(field.scale()).doubleValue())
-            .anyMatch(units -> field.min() <= units && units <= field.max());
   }
 
   /** Outside text, numbers are compared by value. A time may have been written in any unit. */

@@ -36,17 +36,9 @@ record ExactOperand(Expression value, RationalFactor factor) {
   }
 
   private static boolean isExact(Expression expression, FieldResolver scope) {
-    if (!scope.isExactNumber(expression)) {
-      return false;
-    }
-    List<Division> quotients = quotientsIn(expression, scope).toList();
-    if (scope.schema().rules() == JobFileRules.CURRENT) {
-      return quotients.isEmpty();
-    }
-    if (!quotients.stream().allMatch(each -> keepsAllDigits(each, scope))) {
-      scope.schema().note(Misreading.QUOTIENT);
-    }
-    return true;
+    return scope.isExactNumber(expression)
+        && (quotientsIn(expression, scope).allMatch(each -> keepsAllDigits(each, scope))
+            || !scope.schema().cures(Misreading.QUOTIENT));
   }
 
   private static boolean keepsAllDigits(Division quotient, FieldResolver scope) {

@@ -8,9 +8,11 @@ import dev.weir.query.expression.ExpressionException;
 import dev.weir.query.expression.ScalarExpressionCompiler;
 import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.table.FollowedCellFormula;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -19,6 +21,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
+import net.sf.jsqlparser.expression.operators.arithmetic.Division;
 import net.sf.jsqlparser.schema.Column;
 
 /**
@@ -218,6 +221,33 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
     return !hasAggregate(expression)
         && ScalarExpressionCompiler.isExactNumber(
             forCalcite(expression), schema.uniquelyNamed(), schema.rules());
+  }
+
+  /** The value of a division of integer constants, if that drops a remainder. */
+  Optional<BigDecimal> truncatedQuotient(Division quotient) {
+    if (!SqlParsing.columnsIn(quotient).isEmpty() || !isInteger(quotient)) {
+      return Optional.empty();
+    }
+    long dividend = valueOf(quotient.getLeftExpression());
+    long divisor = valueOf(quotient.getRightExpression());
+    if (divisor == 0 || dividend % divisor == 0 || !schema.cures(Misreading.WHOLE_QUOTIENT)) {
+      return Optional.empty();
+    } else if (dividend / divisor == 0) {
+      throw new SqlException(
+          "`" + quotient + "` divides integers, and so is 0",
+          "Write one with a point, as in 1.0 / 100.");
+    }
+    return Optional.of(BigDecimal.valueOf(dividend / divisor));
+  }
+
+  private long valueOf(Expression constant) {
+    Object value =
+        compiled(constant, Condition.NEVER)
+            .computation()
+            .orElseThrow()
+            .formula()
+            .evaluate(new Object[0]);
+    return value instanceof Long whole ? whole : 0;
   }
 
   /** Whether an expression is one of an event, and of an integer type. */

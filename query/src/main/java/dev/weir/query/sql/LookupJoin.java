@@ -118,7 +118,13 @@ record LookupJoin(
     int mostRows = followed.isPresent() ? Integer.MAX_VALUE : table.rows().size();
     Field row = Field.integer(name, 0, mostRows).asOptional();
     Condition needed = followed.isPresent() ? NOT_YET_NEEDED : scope.ofItsSources();
-    int rowField = scope.schema().add(row.computedBy(new FieldComputation(formula, needed)));
+    // Its path says which column each of its inputs is compared with.
+    int rowField =
+        scope
+            .schema()
+            .add(
+                row.computedBy(new FieldComputation(formula, needed))
+                    .at(columns.stream().map(table.columnNames()::get).toList()));
     LookupTable joined =
         new LookupTable(
             table.name(), table.columns(), table.rows(), followed.map(FollowedRowProbe::table));

@@ -82,7 +82,10 @@ final class MeasureTranslator {
 
   private Optional<Fraction> fraction(Expression wrapped) {
     Expression expression = SqlParsing.unwrap(wrapped);
-    Optional<BigDecimal> constant = SqlParsing.number(expression);
+    Optional<BigDecimal> constant =
+        expression instanceof Division whole
+            ? scope.truncatedQuotient(whole)
+            : SqlParsing.number(expression);
     if (constant.isPresent()) {
       return constant
           .filter(number -> number.signum() > 0)

@@ -136,7 +136,7 @@ final class PostAggregateTranslator {
               OPERATORS.get(pair.getStringExpression()),
               value(pair.getLeftExpression()),
               value(pair.getRightExpression()));
-      return dividesGroupedIntegers(pair)
+      return dividesIntegers(pair)
           ? FunctionsOfAggregates.call("TRUNCATE", List.of(exact)).orElseThrow()
           : exact;
     }
@@ -160,10 +160,11 @@ final class PostAggregateTranslator {
   }
 
   /** That drops the remainder, as it does where the quotient is itself grouped or selected. */
-  private boolean dividesGroupedIntegers(BinaryExpression pair) {
-    return pair instanceof Division
-        && !SqlParsing.columnsIn(pair).isEmpty()
-        && scope.isInteger(pair);
+  private boolean dividesIntegers(BinaryExpression pair) {
+    return pair instanceof Division quotient
+        && (SqlParsing.columnsIn(pair).isEmpty()
+            ? scope.truncatedQuotient(quotient).isPresent()
+            : scope.isInteger(pair));
   }
 
   private Optional<PostAggregateExpression> function(String name, List<Expression> arguments) {

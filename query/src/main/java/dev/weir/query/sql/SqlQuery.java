@@ -4,6 +4,7 @@ import dev.weir.core.job.ComposedQuery.Column;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.TopN;
 import dev.weir.core.job.WindowSpec;
@@ -47,6 +48,9 @@ public record SqlQuery(
     }
     if (!schema.rules().isBeforeFormat4()) {
       FlinkSyntaxRewriter.refusePrefixedStrings(sql);
+    }
+    if (sql.matches("(?is).*TIMESTAMPDIFF\\s*\\(\\s*(MILLI|MICRO|NANO).*")) {
+      schema.note(Misreading.SUBSECOND_DIFFERENCE);
     }
     TopNTranslator.checkOverCalls(select);
     WindowCall window = windowOf(select, schema);

@@ -89,8 +89,13 @@ public final class CsvTable {
   }
 
   /** It would be read as some milliseconds after the start of 1970. */
-  private static void refuseDayNumber(Field column, String cell, boolean orWithTime) {
-    if (cell.matches("[3-6]\\d{4}" + (orWithTime ? "([.,]\\d+)?" : ""))) {
+  private static void refuseDayNumber(Field column, String cell, boolean isNew) {
+    if (isNew && cell.matches("(19|20)\\d\\d[01]\\d[0-3]\\d")) {
+      throw new IllegalArgumentException(
+          "in the column %s, '%s' would be read as a time in 1970. Format it as in 2027-01-08."
+              .formatted(column.name(), cell));
+    }
+    if (cell.matches("[3-6]\\d{4}" + (isNew ? "([.,]\\d+)?" : ""))) {
       throw new IllegalArgumentException(
           "in the column %s, '%s' looks like a spreadsheet's number for a day. Format it as in 2027-01-08."
               .formatted(column.name(), cell));

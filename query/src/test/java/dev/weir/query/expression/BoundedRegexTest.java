@@ -177,7 +177,28 @@ class BoundedRegexTest {
     }
     assertThat(bounded.replaceAll(text, "#"))
         .as("replacing %s in '%s'", reference, text)
-        .isEqualTo(expected.replaceAll("#"));
+        .isEqualTo(replacedByCodePoints(expected, text));
+  }
+
+  /** The library's own {@code replaceAll} steps into a surrogate pair after an empty match. */
+  private static String replacedByCodePoints(Matcher matcher, String text) {
+    if (text.codePoints().count() == text.length()) {
+      return matcher.replaceAll("#");
+    }
+    StringBuilder replaced = new StringBuilder();
+    for (int at = 0; at <= text.length(); ) {
+      boolean matchesHere = matcher.find(at) && matcher.start() == at;
+      replaced.append(matchesHere ? "#" : "");
+      if (matchesHere && matcher.end() > at) {
+        at = matcher.end();
+      } else if (at == text.length()) {
+        break;
+      } else {
+        replaced.appendCodePoint(text.codePointAt(at));
+        at = text.offsetByCodePoints(at, 1);
+      }
+    }
+    return replaced.toString();
   }
 
   private static String any(Random random, List<String> parts, int count) {

@@ -73,7 +73,9 @@ class SqlMeaningTest {
           SELECT g, SUM(COALESCE(cost / 3300.0, 0)), SUM(CASE WHEN views > 0 THEN cost / 3.0 ELSE 0.5 END), AVG(IF(views > 0, ABS(-cost / 3.0), NULL)) FROM wins GROUP BY W, g | a=0.0333333333333,33.8333333333,33.3333333333
           SELECT g, SUM(cost), COUNT(*) FILTER (WHERE cost / v > 1 AND v > 0) FROM (SELECT g, cost, views * 2 AS v FROM wins UNION ALL SELECT g, cost, 0 FROM fees) GROUP BY W, g | a=111,1
           SELECT g, SUM(CAST(10 / (v / 2) AS DECIMAL(18, 2))) FROM (SELECT g, views + 1 AS v FROM wins UNION ALL SELECT g, CAST(cost AS DECIMAL(9, 0)) FROM fees) GROUP BY W, g | a=46.67
-          SELECT g, MAX(TIMESTAMPDIFF(MILLISECOND, FLOOR(t TO WEEK), t)) FROM (SELECT g, TO_TIMESTAMP_LTZ(cost, 3) AS t FROM wins) GROUP BY W, g | a=345600100
+          SELECT g, MAX(TIMESTAMPDIFF(MILLISECOND, FLOOR(t TO WEEK), t)) FROM (SELECT g, TO_TIMESTAMP_LTZ(1799452800000 + cost, 3) AS t FROM wins) GROUP BY W, g | a=518400100
+          SELECT g, SUM(cost) * (7 / 2), SUM(cost) * 7 / 2, SUM(cost) * (7.0 / 2) FROM wins GROUP BY W, g | a=330,385,385
+          SELECT g, MAX(TIMESTAMPDIFF(MICROSECOND, TO_TIMESTAMP_LTZ(cost, 3), TO_TIMESTAMP_LTZ(NULLIF(views, 0), 3))) FROM wins GROUP BY W, g | a=-98000
           """)
   void aQueryMeansWhatItDoesInSql(String sql, String expected) {
     assertAnswers(job(TWO, sql), expected, 0, WINS, FEES);
@@ -199,6 +201,61 @@ class SqlMeaningTest {
     String sql = "SELECT g, COUNT(*) FROM wins GROUP BY W, g";
     assertThat(meaning(settings.formatted("tenant"), sql))
         .isNotEqualTo(meaning(settings.formatted("campaign"), sql));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "zone: Asia/Tokyo | false",
+        "unit: s | false",
+        "null_if: [0] | false",
+        "zone: UTC | true",
+        "null_if: [never] | true"
+      })
+  void soIsWhateverElseGivesAValueAnotherReading(String option, boolean isSame) {
+    String settings = "topic: wins\nfields: {t: {type: timestamp, optional: true%s}}";
+    String sql = "SELECT HOUR(t) AS h, COUNT(*) FROM wins GROUP BY W, h";
+
+    assertThat(
+            meaning(settings.formatted(", " + option), sql)
+                .equals(meaning(settings.formatted(""), sql)))
+        .isEqualTo(isSame);
+  }
+
+  @Test
+  void andWhichColumnEachKeyOfAJoinIsComparedWith() {
+    String sql = "SELECT COUNT(*) FROM wins w JOIN owners o ON %s GROUP BY W";
+
+    assertThat(meaning(TWO, sql.formatted("w.g = o.id AND w.status = o.status")))
+        .isEqualTo(meaning(TWO, sql.formatted("o.status = w.status AND w.g = o.id")))
+        .isNotEqualTo(meaning(TWO, sql.formatted("w.status = o.id AND w.g = o.status")));
+  }
+
+  @Test
+  void aQuotientThatWasNeverRoundedMeansTheSameInFormat5() {
+    String sql = "SELECT g, SUM(cost / 100.0), SUM(cost / 1000000.0) FROM wins GROUP BY W, g";
+    Job stored = JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4));
+
+    assertThat(stored.misreadings()).isEmpty();
+    assertThat(QueryMeaning.of(stored, stored.queries().get(0))).isEqualTo(meaning(TWO, sql));
+  }
+
+  @Test
+  void aReplacementSplitsNoCharacter() {
+    String sql = "SELECT REGEXP_REPLACE(g, 'é*', '_') AS r, COUNT(*) FROM wins GROUP BY W, r";
+
+    assertAnswers(job(TWO, sql), "_😀_a_=1", 0, "{'g':'😀a'}", "");
+  }
+
+  @Test
+  void aTablesDateWithoutDashesIsNoTimeIn1970() {
+    String table =
+        "{columns: {id: {type: text}, t: {type: timestamp}}, csv: \"id,t\\na,20270108\"}";
+
+    assertThatThrownBy(
+            () -> job(TWO + "\n  days: " + table, "SELECT COUNT(*) FROM wins GROUP BY W"))
+        .hasMessageContaining("a time in 1970");
   }
 
   /** That of the last query. */
