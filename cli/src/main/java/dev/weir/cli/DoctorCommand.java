@@ -83,7 +83,9 @@ final class DoctorCommand implements Callable<Integer> {
     } else if (manifest.get().job().composes()) {
       own.addAll(TopicSpec.ofComposers(topics, shards));
     }
-    if (manifest.flatMap(running -> running.job().encoding().registry()).isPresent()) {
+    if (manifest
+        .filter(running -> !FollowedTable.allRegistriesOf(running.job()).isEmpty())
+        .isPresent()) {
       own.add(TopicSpec.ofSchemas(topics));
     }
     manifest.stream()

@@ -55,7 +55,7 @@ public final class InputSettingsWatcher {
   private long steps;
   private long warnedMs;
 
-  /** The topic must have been found fit just now. */
+  /** The topic must have been found fit just now, or else be {@linkplain #look looked} at first. */
   public InputSettingsWatcher(
       KafkaSettings kafka, Admin admin, String topic, JobManifest manifest, LogClock clock) {
     this.kafka = kafka;

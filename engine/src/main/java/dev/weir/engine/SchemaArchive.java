@@ -11,9 +11,9 @@ import dev.weir.kafka.follow.TopicFollower;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
+import dev.weir.query.table.FollowedTable;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -75,16 +75,16 @@ public final class SchemaArchive implements AutoCloseable {
   }
 
   private static void setPatience(JobHistory history, RegistryPatience withFormer) {
-    Optional<String> current = history.outline(history.latest()).encoding().registry();
+    List<String> current = FollowedTable.allRegistriesOf(history.outline(history.latest()));
     for (String address : registries(history)) {
-      boolean isCurrent = current.equals(Optional.of(address));
+      boolean isCurrent = current.contains(address);
       SavedSchema.setPatience(address, isCurrent ? RegistryPatience.ENDLESS : withFormer);
     }
   }
 
   private static List<String> registries(JobHistory known) {
     return known.versions().stream()
-        .flatMap(version -> known.outline(version).encoding().registry().stream())
+        .flatMap(version -> FollowedTable.allRegistriesOf(known.outline(version)).stream())
         .distinct()
         .toList();
   }
@@ -104,7 +104,8 @@ public final class SchemaArchive implements AutoCloseable {
     }
     if (System.nanoTime() - checkedNs >= CHECK_EVERY.toNanos()) {
       JobHistory known = history.get();
-      known.outline(known.latest()).encoding().registry().ifPresent(SavedSchema::checkAgainAt);
+      FollowedTable.allRegistriesOf(known.outline(known.latest()))
+          .forEach(SavedSchema::checkAgainAt);
       setPatience(known, RegistryPatience.OF_NODE);
       checkedNs = System.nanoTime();
     }

@@ -209,7 +209,7 @@ final class FetchScheduler {
     for (PartitionCursor cursor : cursors) {
       if (cursorGroup.isBehind(cursor, nowMs)
           && !cursor.knowsWindowEnd()
-          && log.mayTrustUnseen(cursor.windowMs())) {
+          && log.mayTrustUnseen(cursor.partition(), cursor.windowMs())) {
         behind.add(cursor);
         dueMs = Math.min(dueMs, dueAtCloseMs(cursor, endsAskedMs));
       }

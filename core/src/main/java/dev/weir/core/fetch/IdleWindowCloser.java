@@ -139,7 +139,7 @@ final class IdleWindowCloser {
   private void readPast(PartitionCursor cursor, Leader leader) {
     long windowMs = cursor.windowMs();
     if (reader.mayReadPast(cursor, log.nowMs())
-        && log.mayTrustUnseen(windowMs)
+        && log.mayTrustUnseen(cursor.partition(), windowMs)
         && !Long.valueOf(windowMs).equals(readPastWindowMs.put(cursor, windowMs))) {
       // The transaction may have begun in an earlier window, and the cursor be held up there.
       log.locateUncommitted(

@@ -144,6 +144,11 @@ public interface InputLog {
   /** Whether a search by time can be trusted in this window, for offsets that are not fetched. */
   boolean mayTrustUnseen(long windowMs);
 
+  /** The same for one partition, to which another source's settings do not matter. */
+  default boolean mayTrustUnseen(int partition, long windowMs) {
+    return mayTrustUnseen(windowMs);
+  }
+
   /** False for a topic that has replaced the one on which the job began. */
   boolean isOriginal(String topicId);
 

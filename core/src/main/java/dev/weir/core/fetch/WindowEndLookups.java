@@ -73,7 +73,7 @@ public final class WindowEndLookups {
             .filter(now -> now.epoch() == asked.leader().epoch())
             .filter(now -> now.topicId().equals(asked.leader().topicId()))
             .isPresent();
-    if (place == null || !current || !log.mayTrustUnseen(asked.windowMs())) {
+    if (place == null || !current || !log.mayTrustUnseen(cursor.partition(), asked.windowMs())) {
       return;
     }
     // If the search stopped at the log's start or found nothing, the window may have ended in what

@@ -208,7 +208,7 @@ public final class WindowOffsetFinder {
 
   private Optional<Attempt> begin(Search search, long nowMs) {
     Optional<Leader> leader = log.leaderOf(search.key.partition());
-    if (leader.isEmpty() || !log.mayTrustUnseen(search.key.windowMs())) {
+    if (leader.isEmpty() || !log.mayTrustUnseen(search.key.partition(), search.key.windowMs())) {
       return Optional.empty();
     }
     search.nextAttemptMs = nowMs + GIVE_UP_MS;

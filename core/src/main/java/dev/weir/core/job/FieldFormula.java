@@ -60,6 +60,11 @@ public interface FieldFormula {
     return this;
   }
 
+  /** Whether it finds an event's row in a table that follows a topic. That row may be unknown. */
+  default boolean findsFollowedRow() {
+    return false;
+  }
+
   /** The same without the rows of any lookup table. It must not be evaluated. */
   default FieldFormula withoutRows() {
     return this;

@@ -247,6 +247,17 @@ public record Job(
     return strata.stream().filter(field -> !slotFields().contains(field)).toList();
   }
 
+  /** Whether a field's value depends on a row of a table that follows a topic. */
+  public boolean needsFollowedRow(int field) {
+    return fields
+        .get(field)
+        .computation()
+        .map(FieldComputation::formula)
+        .filter(
+            how -> how.findsFollowedRow() || how.inputs().stream().anyMatch(this::needsFollowedRow))
+        .isPresent();
+  }
+
   /** Whether a well-formed key gives an event's stratum, and so makes even an invalid one count. */
   public boolean keyGivesStratum() {
     return keySeparator.isPresent() && keyFields().size() == strata.size();

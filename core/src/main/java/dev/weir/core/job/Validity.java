@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Says for which queries an event with some bad fields is still valid: for those that read none of
@@ -83,7 +84,17 @@ public final class Validity {
               .map(how -> how.neededBy(query.name()))
               .orElseGet(() -> whereNeeded(field, sources, read)));
     }
-    return new Rule(needed, !query.isInEventTime(), sources);
+    return new Rule(needed, !query.isInEventTime() && !isPlacedByFollowedRow(query), sources);
+  }
+
+  /**
+   * Whether a followed table's row decides an event's group, or whether it counts. By its key alone
+   * an event whose row is unknown would pass for one that has none.
+   */
+  private boolean isPlacedByFollowedRow(Query query) {
+    return job.rules() == JobFileRules.CURRENT
+        && Stream.concat(query.groupBy().stream(), query.where().fields())
+            .anyMatch(job::needsFollowedRow);
   }
 
   /** It leaves out only the sources that it must, so that more queries can share a rule. */

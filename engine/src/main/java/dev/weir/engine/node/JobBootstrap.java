@@ -153,7 +153,9 @@ final class JobBootstrap {
     return retrier.waitFor(A_BROKER, () -> kafka.liveBrokers(admin, ANSWER_TIME));
   }
 
-  /** Empty for a source that a running job has lost, if the node can do without it. */
+  /**
+   * Empty for a source that a running job has lost or cannot use, if the node can do without it.
+   */
   private Optional<InputTopicFacts> look(String topic) {
     Optional<JobHistory> running = existingHistory();
     try {
@@ -164,17 +166,27 @@ final class JobBootstrap {
               topic,
               running.flatMap(history -> InputTopicFacts.settledBy(history, topic))));
     } catch (UnknownTopicOrPartitionException e) {
-      boolean isLastHope =
-          inputs.isEmpty() && job.topics().indexOf(topic) == job.topics().size() - 1;
-      if (!isLastHope
-          && running.filter(history -> history.inputTopics().contains(topic)).isPresent()) {
+      if (canDoWithout(topic, running)) {
         LOG.error(
             "Topic {} is gone, so what it feeds is missing input until it is made again", topic);
         return Optional.empty();
       }
       waitedForInput |= topic.equals(job.topic());
       throw e;
+    } catch (SetupException unfit) {
+      if (!canDoWithout(topic, running)) {
+        throw unfit;
+      }
+      LOG.error("What topic {} feeds may be missing input. {}", topic, unfit.getMessage());
+      return Optional.empty();
     }
+  }
+
+  /** Whether a topic is a running job's, and another of its sources is fit or may yet be. */
+  private boolean canDoWithout(String topic, Optional<JobHistory> running) {
+    boolean isLastHope = inputs.isEmpty() && job.topics().indexOf(topic) == job.topics().size() - 1;
+    return !isLastHope
+        && running.filter(history -> history.inputTopics().contains(topic)).isPresent();
   }
 
   private Optional<JobHistory> existingHistory() {

@@ -104,7 +104,7 @@ final class JobTopicMaintainer {
       specs.addAll(
           TopicSpec.ofSource(topics.ofSource(source), isByArrival.test(job.topics().get(source))));
     }
-    if (job.encoding().registry().isPresent()) {
+    if (!FollowedTable.allRegistriesOf(job).isEmpty()) {
       specs.add(TopicSpec.ofSchemas(topics));
     }
     FollowedTable.of(job).forEach(table -> specs.add(TopicSpec.ofTable(topics, table.id())));

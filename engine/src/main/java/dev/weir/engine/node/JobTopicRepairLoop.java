@@ -8,6 +8,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.table.NodeTables;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
@@ -33,11 +34,13 @@ final class JobTopicRepairLoop {
 
   private final NodeContext context;
   private final JobTopicMaintainer ownTopics;
+  private final NodeTables tables;
   private final JobTopicWatcher watcher;
   private volatile String fault = "";
   private long nextLookMs;
 
-  JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics) {
+  JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics, NodeTables tables) {
+    this.tables = tables;
     this.context = context;
     this.ownTopics = ownTopics;
     watcher =
@@ -124,6 +127,7 @@ final class JobTopicRepairLoop {
   }
 
   private void writeHistory() {
+    tables.marks().forEach(mark -> await(context.producer().send(mark)));
     JobHistory history = context.history().get();
     if (!history.partitions().isOpen()) {
       await(context.producer().send(InputNumbering.record(context.topics(), history.partitions())));

@@ -39,6 +39,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 
@@ -164,7 +165,7 @@ public final class Node implements AutoCloseable {
           context(options, admin, bootstrap.ownTopics(), producer, meters, retrier);
       keepTables(context, retrier);
       var pipelines = work(context, options, bootstrap.sessionTimeoutMs(), request);
-      var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
+      var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics(), tables);
       checks.every(
           JobTopicWatcher.EVERY_MS,
           "Checking the job's topics",
@@ -229,6 +230,11 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     input.description().measure(latest.shards());
+    if (job.sources().areSeveral()) { // A node starts even if one of them is unfit.
+      IntStream.range(1, job.sources().count())
+          .forEach(each -> input.ofSource(each, history.get()));
+      input.look();
+    }
     checks.every(InputSettingsWatcher.EVERY_MS, "Checking the input's settings", input::look);
     var setup =
         new InputSourceContext(

@@ -293,6 +293,11 @@ final class SourcesConnection implements InputConnection, InputLog {
   }
 
   @Override
+  public boolean mayTrustUnseen(int partition, long windowMs) {
+    return holding(partition).filter(part -> part.log.mayTrustUnseen(windowMs)).isPresent();
+  }
+
+  @Override
   public boolean isOriginal(String topicId) {
     return parts.stream().anyMatch(part -> part.log.isOriginal(topicId));
   }

@@ -3,6 +3,7 @@ package dev.weir.engine.recount;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
 import dev.weir.core.recount.ExactPartitionScan;
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.PartitionRecountOutcome;
@@ -176,7 +177,11 @@ final class RecountScanWorker implements WorkerThread.Task {
     scan.limitPartialsTo(context.largestPartialBytes());
     lastScan.ifPresent(scan::follow);
     lastScan = Optional.empty();
-    pass = RangeScan.of(List.of(scan.range()));
+    boolean isOfLaterSource = job.sourceOf(task.partition()) == Sources.NONE;
+    if (isOfLaterSource) {
+      scan.finish(0, 0);
+    }
+    pass = RangeScan.of(isOfLaterSource ? List.of() : List.of(scan.range()));
     input.begin(pass, range -> scan);
   }
 

@@ -29,6 +29,9 @@ record SettledEnds(Admin admin, LogClock clock, TopicDescription input) {
   boolean includes(long endMs, List<Integer> partitions) {
     Map<TopicPartition, OffsetSpec> searches = new HashMap<>();
     for (int partition : partitions) {
+      if (partition >= input.partitions().size()) {
+        continue; // It went when its topic was made again, so it can gain no event.
+      }
       Node leader = input.partitions().get(partition).leader();
       long passedMs = leader == null ? 0 : clock.passedMs(leader.id());
       if (passedMs < endMs) {
@@ -36,6 +39,9 @@ record SettledEnds(Admin admin, LogClock clock, TopicDescription input) {
       } else if (passedMs < endMs + QUIET_MARGIN_MS) {
         searches.put(new TopicPartition(input.name(), partition), OffsetSpec.forTimestamp(endMs));
       }
+    }
+    if (searches.isEmpty()) {
+      return true;
     }
     try {
       var found = admin.listOffsets(searches, new ListOffsetsOptions().timeoutMs(ANSWER_MS));

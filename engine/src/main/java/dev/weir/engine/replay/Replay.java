@@ -17,6 +17,7 @@ import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.ShardLedgers;
 import dev.weir.engine.table.PastRows;
+import dev.weir.engine.table.RowsGoneException;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -167,9 +168,15 @@ public final class Replay implements AutoCloseable {
       listener.impossible(windowMs, "some of its readers' decisions have been deleted");
       return;
     }
-    Map<Long, Optional<List<Partial>>> partials =
-        ids.parallelStream()
-            .collect(Collectors.toMap(id -> id, id -> rescan(samplingRecords.get(id))));
+    Map<Long, Optional<List<Partial>>> partials;
+    try {
+      partials =
+          ids.parallelStream()
+              .collect(Collectors.toMap(id -> id, id -> rescan(samplingRecords.get(id))));
+    } catch (RowsGoneException e) {
+      listener.impossible(windowMs, "the rows that a table had then are no longer kept");
+      return;
+    }
     if (partials.containsValue(Optional.empty())) {
       boolean hasRegistry = compiled.job().encoding().registry().isPresent();
       listener.impossible(

@@ -1,6 +1,5 @@
 package dev.weir.engine.table;
 
-import dev.weir.core.job.Job;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.InputFindings;
 import dev.weir.engine.InputFindings.TableState;
@@ -24,6 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
@@ -112,7 +113,11 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
   private final Map<String, PastRows> past = new ConcurrentHashMap<>();
   private final AtomicBoolean isLoading = new AtomicBoolean();
   private volatile long roomBytes;
+  private boolean isClosed;
   private JobHistory seen;
+
+  /** By id, the tables that only finished versions have, with the start of their last pane. */
+  private volatile Map<String, Long> dropped = Map.of();
 
   public NodeTables(NodeContext context) {
     this.context = context;
@@ -120,35 +125,65 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     check();
   }
 
-  /** Keeps the tables of the versions that still owe results, and no others. */
+  /**
+   * Keeps the tables of the versions that still owe results. Any other is kept until its last pane
+   * is settled, since recounts and bills need those rows.
+   */
   @SuppressWarnings("ReferenceEquality") // A history is immutable, and seldom replaced.
   public synchronized void check() {
     JobHistory history = context.history().get();
-    if (history == seen) {
-      return;
-    }
-    seen = history;
-    Map<String, FollowedTable> tables = new HashMap<>();
-    Map<String, List<Long>> lengths = new HashMap<>();
-    for (JobManifest version : history.unfinished()) {
-      Job job = history.outline(version);
-      for (FollowedTable table : FollowedTable.of(job)) {
-        tables.put(table.id(), table);
-        lengths.computeIfAbsent(table.id(), any -> new ArrayList<>()).add(job.windowLengthMs());
+    if (history != seen) {
+      seen = history;
+      roomBytes = context.heapFor(HeapShare.LOOKUP_TABLES);
+      Map<String, Long> lastPanesMs = new HashMap<>();
+      for (JobManifest version : history.versions()) {
+        long lastMs = history.endMs(version) - history.outline(version).windowLengthMs();
+        tablesOf(version).forEach(table -> lastPanesMs.put(idOf(table), lastMs));
       }
+      List<FollowedTable> needed = history.unfinished().stream().flatMap(this::tablesOf).toList();
+      needed.forEach(table -> lastPanesMs.remove(idOf(table)));
+      dropped = lastPanesMs;
+      past.keySet().removeAll(dropped.keySet());
+      needed.forEach(this::keep);
     }
-    roomBytes = context.heapFor(HeapShare.LOOKUP_TABLES);
-    for (String id : List.copyOf(kept.keySet())) {
-      if (!tables.containsKey(id)) {
-        kept.remove(id).close();
-      }
-    }
-    past.keySet().retainAll(tables.keySet());
-    tables.forEach(
-        (id, table) -> {
-          var schedule = new SettlingSchedule(lengths.get(id));
-          kept.computeIfAbsent(id, any -> new Kept(table, schedule)).schedule = schedule;
+    dropped.forEach(
+        (id, lastMs) -> {
+          Kept old = kept.get(id);
+          if (old != null
+              && (old.keeper.history().settledMs() >= lastMs || old.keeper.isTooLarge())) {
+            kept.remove(id).close();
+          }
         });
+  }
+
+  private Stream<FollowedTable> tablesOf(JobManifest version) {
+    return FollowedTable.of(seen.outline(version)).stream();
+  }
+
+  private synchronized void keep(FollowedTable table) {
+    String id = idOf(table);
+    List<Long> lengthsMs =
+        (dropped.containsKey(id) ? seen.versions() : seen.unfinished())
+            .stream()
+                .filter(version -> tablesOf(version).map(this::idOf).anyMatch(id::equals))
+                .map(version -> seen.outline(version).windowLengthMs())
+                .toList();
+    if (!isClosed && !lengthsMs.isEmpty()) {
+      var schedule = new SettlingSchedule(lengthsMs);
+      kept.computeIfAbsent(id, any -> new Kept(table, schedule)).schedule = schedule;
+    }
+  }
+
+  /** The {@linkplain CopyMark marks} that the job topic should have. */
+  public synchronized List<ProducerRecord<byte[], byte[]>> marks() {
+    return seen.versions().stream()
+        .flatMap(this::tablesOf)
+        .distinct()
+        .filter(
+            table ->
+                !kept.containsKey(idOf(table)) || kept.get(idOf(table)).keeper.hasSeenHistory())
+        .map(CopyMark::of)
+        .toList();
   }
 
   /** The other tables that have followed a table's topic, from the latest version's. */
@@ -162,7 +197,10 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
   }
 
   public List<InputFindings.Table> findings() {
-    return kept.values().stream().map(Kept::finding).toList();
+    return kept.values().stream()
+        .filter(each -> !dropped.containsKey(idOf(each.table)))
+        .map(Kept::finding)
+        .toList();
   }
 
   private long spareBytes() {
@@ -190,13 +228,18 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     if (paneMs < REHEARSALS_END_MS) {
       return live == null ? new TableRows(table) : live.latest();
     }
-    if (live != null && paneMs > live.keeper.history().settledMs()) {
+    if (live == null ? isUnsettled(table, paneMs) : paneMs > live.keeper.history().settledMs()) {
+      keep(table);
       WorkerThread.rest(GRACE_MS); // Only a recount gets here, and it will be tried again.
       throw new TimeoutException("The rows of table " + table.name() + " are not known yet");
     }
     return Optional.ofNullable(live)
         .flatMap(each -> each.keeper.history().rowsAt(paneMs))
         .orElseGet(() -> pastOf(table).require(paneMs));
+  }
+
+  private boolean isUnsettled(FollowedTable table, long paneMs) {
+    return pastOf(table).find(paneMs).isEmpty() && !pastOf(table).isGone(paneMs);
   }
 
   /** It sees to it that an earlier chapter is read, if that is all that is lacking. */
@@ -241,7 +284,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
 
   @Override
   public synchronized void close() {
-    seen = context.history().get();
+    isClosed = true;
     kept.values().forEach(Kept::close);
     offer.close();
   }

@@ -1,6 +1,8 @@
 package dev.weir.engine.table;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.query.table.FollowedTable;
 import java.util.List;
 
 /**
@@ -9,13 +11,25 @@ import java.util.List;
  *
  * @param paneLengthsMs of the versions of the job that need the table
  */
-record SettlingSchedule(List<Long> paneLengthsMs) {
+public record SettlingSchedule(List<Long> paneLengthsMs) {
 
   /** However long panes are, a step settles more of them this often. */
   static final long LONGEST_STEP_MS = 10_000;
 
   private static final long LEAST_LEAD_MS = 900;
   private static final long MOST_LEAD_MS = 20_000;
+
+  /**
+   * How long before a change of job its nodes must know of it. Until then they may settle rows
+   * further ahead than the next job's panes allow.
+   */
+  public static long noticeMs(Job running, Job next) {
+    long leadMs = new SettlingSchedule(List.of(running.windowLengthMs())).leadMs();
+    boolean shortens = new SettlingSchedule(List.of(next.windowLengthMs())).leadMs() < leadMs;
+    return shortens && !FollowedTable.of(running).isEmpty() && !FollowedTable.of(next).isEmpty()
+        ? leadMs
+        : 0;
+  }
 
   long leadMs() {
     long shortestMs = paneLengthsMs.stream().min(Long::compare).orElseThrow();

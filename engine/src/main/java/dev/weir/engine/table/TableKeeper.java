@@ -55,6 +55,7 @@ final class TableKeeper implements WorkerThread.Task {
   private volatile TableHistory history;
   private volatile long bytes;
   private volatile boolean hasLoaded;
+  private volatile boolean hasSeenHistory;
   private volatile long heldSinceMs = Long.MAX_VALUE;
   private HistoryTopic topic;
   private StepWriter writer;
@@ -86,7 +87,7 @@ final class TableKeeper implements WorkerThread.Task {
     lackOfRoom = new RepeatedFailure("Table " + table.name() + " does not fit in this node");
   }
 
-  /** For any thread, as are the next five. */
+  /** For any thread, as are the next six. */
   TableHistory history() {
     return history;
   }
@@ -103,6 +104,11 @@ final class TableKeeper implements WorkerThread.Task {
   /** Whether it has once read all of the history that it can. */
   boolean hasLoaded() {
     return hasLoaded;
+  }
+
+  /** Whether the table has had a history, even if that has been lost since. */
+  boolean hasSeenHistory() {
+    return hasSeenHistory;
   }
 
   boolean isTooLarge() {
@@ -150,6 +156,9 @@ final class TableKeeper implements WorkerThread.Task {
       history.forgetPreviousChapter();
     }
     bytes = history.bytes();
+    if (history.chapter().isWhole()) {
+      hasSeenHistory = true;
+    }
     hasLoaded = true;
     return !isOfAnotherTopic && tooLarge == null;
   }
@@ -197,7 +206,7 @@ final class TableKeeper implements WorkerThread.Task {
     long nowMs = host.nowMs.getAsLong();
     SettlingSchedule times = schedule.get();
     if (writer == null && isOverdue(times, nowMs)) {
-      writer = new StepWriter(host, table, history, newCopier(nowMs));
+      writer = new StepWriter(host, table, history, newCopier(nowMs), hasSeenHistory);
       ownOffset = TableStep.NO_OFFSET;
     }
     if (writer == null) {

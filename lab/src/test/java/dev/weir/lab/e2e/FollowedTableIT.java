@@ -7,11 +7,15 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.lab.formats.LocalRegistry;
+import dev.weir.query.JobFile;
+import dev.weir.query.table.FollowedTable;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -174,6 +178,109 @@ class FollowedTableIT {
       awaitGroups(site, producer, "b,again");
       assertThat(texts(site, site.topics().results())).noneMatch(text -> text.contains("aborted"));
       site.verify();
+    }
+  }
+
+  @Test
+  void aHistoryThatIsLostAfterTheJobTopicGivesThePastNoRowsAndIsPassedOverByReplay()
+      throws Exception {
+    try (Site site = new Site(folder, "4s", JOB);
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      site.createInput(1, "LogAppendTime");
+      createTable(site, Map.of());
+      put(site, producer, "a", "alice");
+      ChildProcess node = site.startNode();
+      long oldMs = awaitGroups(site, producer, "a,alice").get("window_start").asLong();
+      put(site, producer, "a", "bob");
+
+      admin.deleteTopics(List.of(site.topics().job())).all().get();
+      await().atMost(Site.PATIENCE).until(() -> node.output().contains("writes it again"));
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> JobManifest.read(site.kafka(), site.topics()).isPresent());
+      node.stop(Site.PATIENCE);
+      String history =
+          site.topics().table(FollowedTable.of(JobFile.parse(site.jobText())).get(0).id());
+      admin.deleteTopics(List.of(history)).all().get();
+      site.startNode();
+      long newMs = awaitGroups(site, producer, "a,bob").get("window_start").asLong();
+
+      String namespace = site.topics().namespace();
+      ChildProcess recount =
+          site.start(
+              "recount", "--namespace", namespace, "--from", oldMs, "--to", oldMs + Site.WINDOW_MS);
+      assertThat(recount.awaitExit(Site.PATIENCE)).isNotZero();
+      assertThat(recount.output()).contains("no longer has the rows").doesNotContain("bob");
+      ChildProcess replay =
+          site.start("replay", "--namespace", namespace, "--into", site.input() + "_again");
+      replay.awaitExit(Site.PATIENCE);
+      assertThat(replay.output()).contains("the rows that a table had then");
+      assertThat(byWindow(site, site.input() + "_again")).containsKey(newMs);
+    }
+  }
+
+  @Test
+  void aRegistryThatIsDownStallsOnlyNewSchemasAndDroppingTheJoinLeavesThatTimeItsRecount()
+      throws Exception {
+    String plain =
+        """
+          plain:
+            sql: >
+              SELECT campaign_id, SUM(cost_micros) AS spend FROM impressions
+              GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign_id
+            deadline: 2s
+        """;
+    String schema =
+        "{'type':'record','name':'C','fields':[{'name':'advertiser','type':'string'}]}"
+            .replace('\'', '"');
+    try (LocalRegistry registry = new LocalRegistry();
+        Site site =
+            new Site(
+                folder,
+                "4s",
+                JOB.replace(
+                        "    columns:",
+                        "    format: avro\n    registry: " + registry.address() + "\n    columns:")
+                    + plain);
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      registry.register(1, "AVRO", schema);
+      site.createInput(1, "LogAppendTime");
+      createTable(site, Map.of());
+      send(producer, tableOf(site), "a", "\0\0\0\0\1\2x");
+      ChildProcess node = site.startNode();
+      awaitGroups(site, producer, "a,x", "a,", "b,", "c,");
+      node.stop(Site.PATIENCE);
+
+      registry.failWith(503);
+      send(producer, tableOf(site), "a", "\0\0\0\0\1\2y");
+      node = site.startNode();
+      awaitGroups(site, producer, "a,y", "a,", "b,", "c,");
+
+      registry.register(2, "AVRO", schema);
+      send(producer, tableOf(site), "a", "\0\0\0\0\2\2z");
+      site.awaitWindowsPast(System.currentTimeMillis() + 2 * Site.WINDOW_MS);
+      long stalledMs = KafkaFutures.await(producer.send(event(site, "a"))).timestamp();
+      String unjoined = site.jobText().replaceFirst("(?s)tables:.*  plain:", "queries:\n  plain:");
+      Site.succeed(site.start("apply", "--job", site.write("unjoined.yaml", unjoined)));
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(
+              () ->
+                  JobHistory.read(site.kafka(), site.topics()).orElseThrow().unfinished().size()
+                      == 1);
+      node.stop(Site.PATIENCE);
+      registry.failWith(0);
+      site.startNode();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(() -> exactSpend(site).containsKey("a,z"));
+      assertThat(byWindow(site, site.topics().recounts()))
+          .containsKey(stalledMs - stalledMs % Site.WINDOW_MS);
     }
   }
 

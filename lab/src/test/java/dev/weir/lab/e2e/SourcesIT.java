@@ -15,11 +15,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -233,6 +235,74 @@ class SourcesIT {
       assertThat(bill.awaitExit(Site.PATIENCE)).isEqualTo(1);
       assertThat(bill.output()).contains("1 of them are of " + clicks);
     }
+  }
+
+  @Test
+  void aNodeStartsAndReadsOneSourceThoughAnotherWasMadeAgainUnfitAndSmaller() throws Exception {
+    try (Site site = new Site(folder, "4s", example())) {
+      site.createInput(1, "LogAppendTime");
+      createClicks(2, "LogAppendTime");
+      ChildProcess first = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      first.stop(Site.PATIENCE);
+      admin.deleteTopics(List.of(clicks)).all().get();
+      createClicks(1, "CreateTime");
+
+      site.startNode();
+      site.awaitWindowsPast(System.currentTimeMillis());
+      send(site, 1, 0);
+
+      awaitExactSpend(site);
+    }
+  }
+
+  @Test
+  void aPartitionThatIsAddedWhileANewSourceIsDueCostsNoWindow() throws Exception {
+    String alone = example().replaceFirst("(?s)  clicks:\n.*", "queries:\n" + SPEND);
+    try (Site site = new Site(folder, "4s", alone)) {
+      site.createInput(1, "LogAppendTime");
+      createClicks(1, "CreateTime");
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      send(site, 1, 1);
+
+      String source =
+          "  clicks: {topic: %s, fields: {campaign_id: {type: text}}}\n".formatted(clicks);
+      String query =
+          SPEND
+              .replace("spend:", "clicked:")
+              .replace("SUM(cost_micros) AS spent FROM wins", "COUNT(*) AS n FROM clicks");
+      String both = site.jobText().replace("queries:\n", source + "queries:\n" + query);
+      Site.succeed(site.start("apply", "--job", site.write("both.yaml", both)));
+      admin.createPartitions(Map.of(site.input(), NewPartitions.increaseTo(2))).all().get();
+      send(site, 2, 0);
+
+      awaitExactSpend(site);
+    }
+  }
+
+  /** Waits until the exact results and recounts of the query of wins have all that was sent. */
+  private void awaitExactSpend(Site site) {
+    await()
+        .atMost(Site.PATIENCE)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () -> {
+              Map<String, Long> byRow = new HashMap<>();
+              Stream.of(site.topics().results(), site.topics().recounts())
+                  .flatMap(topic -> site.results(topic).stream())
+                  .map(SourcesIT::asCut)
+                  .filter(
+                      row ->
+                          row.path("basis").asText().equals("exact")
+                              && row.at("/measures/spent").isObject())
+                  .forEach(
+                      row ->
+                          byRow.put(
+                              row.get("window_start") + " " + row.get("group"),
+                              row.at("/measures/spent/high").asLong()));
+              assertThat(byRow.values().stream().mapToLong(each -> each).sum()).isEqualTo(spent);
+            });
   }
 
   private static JsonNode awaitTotal(int port, long fromMs, long toMs, int invalid) {

@@ -3,6 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
+import dev.weir.query.table.UnicodeSpellings;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -93,7 +94,15 @@ record LookupJoinProbe(
   @Override
   public Object evaluate(Object[] fields) {
     int length = inputs.size();
-    return rowByKey.get(
-        length == 1 ? fields[inputs.get(0)] : key(length, i -> fields[inputs.get(i)]));
+    Long row =
+        rowByKey.get(length == 1 ? fields[inputs.get(0)] : key(length, i -> fields[inputs.get(i)]));
+    if (row == null) {
+      Object[] parts = new Object[length];
+      Arrays.setAll(parts, i -> fields[inputs.get(i)]);
+      for (Object[] other : UnicodeSpellings.othersOf(parts)) {
+        row = row == null ? rowByKey.get(key(length, i -> other[i])) : row;
+      }
+    }
+    return row;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.Event;
+import dev.weir.query.table.UnicodeSpellings;
 import java.util.List;
 
 /**
@@ -64,14 +65,14 @@ final class PackedColumn {
     if (!isSearchable || !event.has(keyField) || event.isNumber(keyField)) {
       return false;
     }
-    int text =
-        texts.find(
-            event.textBuffer(keyField), event.textStart(keyField), event.textLength(keyField));
+    byte[] buffer = event.textBuffer(keyField);
+    int text = texts.find(buffer, event.textStart(keyField), event.textLength(keyField));
     if (text == GroupDictionary.ABSENT) {
       event.setNull(rowField);
-    } else {
-      event.setNumber(rowField, rowOfText[text]);
+      return UnicodeSpellings.isAscii(
+          buffer, event.textStart(keyField), event.textLength(keyField));
     }
+    event.setNumber(rowField, rowOfText[text]);
     return true;
   }
 

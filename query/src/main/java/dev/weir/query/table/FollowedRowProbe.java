@@ -38,6 +38,11 @@ public record FollowedRowProbe(
   }
 
   @Override
+  public boolean findsFollowedRow() {
+    return true;
+  }
+
+  @Override
   public Object evaluate(Object[] fields) {
     Object[] key = new Object[inputs.size()];
     for (int part = 0; part < key.length; part++) {
@@ -48,6 +53,11 @@ public record FollowedRowProbe(
       }
     }
     int version = rows.find(RowCells.spell(key), paneMs);
+    if (version == TableRows.NONE) {
+      for (Object[] other : UnicodeSpellings.othersOf(key)) {
+        version = version == TableRows.NONE ? rows.find(RowCells.spell(other), paneMs) : version;
+      }
+    }
     if (version == TableRows.NONE && mayLackRow) {
       throw new IllegalArgumentException(
           "it has none, unless a row of topic " + table.topic() + " that cannot be read is its");

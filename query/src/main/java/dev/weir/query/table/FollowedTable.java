@@ -10,6 +10,7 @@ import dev.weir.core.job.FieldReading;
 import dev.weir.core.job.Job;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A lookup table that follows a topic, as one join sees it.
@@ -32,6 +33,14 @@ public record FollowedTable(
         .map(FieldComputation::formula)
         .filter(FollowedRowProbe.class::isInstance)
         .map(probe -> ((FollowedRowProbe) probe).table())
+        .distinct()
+        .toList();
+  }
+
+  /** The schema registries of a job's events and of its tables. */
+  public static List<String> allRegistriesOf(Job job) {
+    return Stream.concat(Stream.of(job.encoding()), of(job).stream().map(FollowedTable::encoding))
+        .flatMap(encoding -> encoding.registry().stream())
         .distinct()
         .toList();
   }

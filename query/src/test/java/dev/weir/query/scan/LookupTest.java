@@ -88,6 +88,16 @@ class LookupTest {
     assertThat(answers(JobFile.parse(JOB.formatted(ROWS, sql, group)))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"\u00e9,e\u0301", "e\u0301,\u00e9"})
+  void anAccentedKeyMatchesInEitherOfUnicodesSpellings(String inTable, String inEvent) {
+    Job job =
+        JobFile.parse(JOB.formatted(ROWS.replace("[a,", "[" + inTable + ","), BY_CITY, "city"));
+
+    assertThat(answers(job, List.of(new Text("{'shop':'" + inEvent + "','tier':1,'price':5}"))))
+        .isEqualTo("[Oslo]=5.0");
+  }
+
   @Test
   void aQueryMeansSomethingElseWithAnotherKeyButNotWithOtherRows() {
     QueryMeaning byShop = meaning(ROWS, BY_CITY);
@@ -193,9 +203,13 @@ class LookupTest {
 
   /** Each group with its first measure, which must be exact. */
   private static String answers(Job job) {
+    return answers(job, SALES);
+  }
+
+  private static String answers(Job job, List<Text> events) {
     List<String> rows = new ArrayList<>();
     for (Result result :
-        new Pipeline(new CompiledJob(job), new Random(1)).window(SALES, () -> Budget.EXACT)) {
+        new Pipeline(new CompiledJob(job), new Random(1)).window(events, () -> Budget.EXACT)) {
       assertThat(result.eventsInvalid()).isZero();
       for (Result.Row row : result.answers().get(0).rows()) {
         assertThat(row.measures()).allMatch(Bound::isExact);

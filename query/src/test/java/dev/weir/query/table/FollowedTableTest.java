@@ -9,6 +9,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.Validity;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import dev.weir.query.table.TableStep.Chapter;
@@ -278,6 +279,34 @@ class FollowedTableTest {
     put("9", "junk", 0);
 
     assertThat(List.of(ownerOf("9", 0), ownerOf("8", 0))).containsExactly("ann", "invalid");
+  }
+
+  @Test
+  void anAccentedKeyMatchesInEitherOfUnicodesSpellingsButPrefersItsOwn() {
+    put("e\u0301", "{'owner':'ann'}", 0);
+    put("\u00e9", "{'owner':'bob'}", 10);
+
+    assertThat(List.of(ownerOf("\u00e9", 0), ownerOf("\u00e9", 10), ownerOf("e\u0301", 10)))
+        .containsExactly("ann", "bob", "ann");
+  }
+
+  @Test
+  void aKeyDoesNotPutAnEventWhoseRowIsUnknownAmongThoseThatHaveNone() {
+    String keyed = "key: campaign\n" + JOB.replace(" JOIN", " LEFT JOIN");
+
+    assertThat(countsByKey(keyed)).isFalse();
+    assertThat(
+            countsByKey(
+                keyed
+                    .replace("SELECT owner", "SELECT campaign")
+                    .replace("), owner", "), campaign")))
+        .isTrue();
+  }
+
+  private static boolean countsByKey(String text) {
+    Job job = JobFile.parse(text);
+    Event event = new Event(job.fields().size());
+    return new Validity(job).countedAs(0, event, new Event(job.fields().size())) != null;
   }
 
   private static String avro(String fields) {

@@ -11,6 +11,7 @@ import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.JobSource;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SourceJobs;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.header.Header;
 
 /** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
@@ -251,7 +253,12 @@ public final class EventParser {
 
   private ParsedEvent invalid(Query query, Object[] fromKey) {
     boolean lacksTime = query.isInEventTime() && !job.rules().isBeforeFormat4();
+    boolean lacksRow =
+        job.rules() == JobFileRules.CURRENT
+            && Stream.concat(query.groupBy().stream(), query.where().fields())
+                .anyMatch(job::needsFollowedRow);
     return fromKey == null
+            || lacksRow
             || !job.keyGivesStratum()
             || lacksTime
             || keyFields.stream()

@@ -1,0 +1,38 @@
+package dev.weir.engine.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.query.table.FollowedTable;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * The record in the job topic which says that a table has had a history. It tells a history that
+ * was lost from one that never was. After a loss, the rows of earlier panes are unknown.
+ */
+final class CopyMark {
+
+  private CopyMark() {}
+
+  static ProducerRecord<byte[], byte[]> of(FollowedTable table) {
+    byte[] mark = "{\"table_copied\":\"%s\"}".formatted(table.id()).getBytes(UTF_8);
+    return new ProducerRecord<>(new TopicNames(table.namespace()).job(), 0, null, mark);
+  }
+
+  static boolean exists(KafkaSettings kafka, FollowedTable table) {
+    AtomicBoolean found = new AtomicBoolean();
+    var mark = of(table);
+    try (TopicReader reader = new TopicReader(kafka)) {
+      reader.readAll(
+          mark.topic(),
+          RecordSink.of(
+              record -> found.compareAndSet(false, Arrays.equals(record.value(), mark.value()))));
+    }
+    return found.get();
+  }
+}
