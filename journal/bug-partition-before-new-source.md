@@ -6,6 +6,6 @@ Found by an independent trial of tables and sources.
 
 **Cause.** The new partition's number came after the new source's, so the old version counted those too. They have no cuts from before the change.
 
-**Fix.** A partition of a later source is empty in a version's recounts.
+**Fix.** A partition of a later source is empty in a version's recounts, and its results do not count it as missing.
 
 **Tests.** `SourcesIT.aPartitionThatIsAddedWhileANewSourceIsDue…`.

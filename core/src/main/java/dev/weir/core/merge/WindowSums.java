@@ -253,7 +253,9 @@ public final class WindowSums {
       count(sourceOf(partial), InputCounts.of(partial));
     }
     for (int partition = 0; partition < coverage.partitions(); partition++) {
-      count(job.sourceOf(partition), coverage.countsOf(partition));
+      if (job.sourceOf(partition) != Sources.NONE) { // Those are a later version's.
+        count(job.sourceOf(partition), coverage.countsOf(partition));
+      }
     }
   }
 

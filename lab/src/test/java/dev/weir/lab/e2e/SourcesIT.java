@@ -23,15 +23,19 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs that read several topics, on real processes. */
 class SourcesIT {
@@ -278,6 +282,34 @@ class SourcesIT {
       send(site, 2, 0);
 
       awaitExactSpend(site);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TABLES-23, results wait until a new partition has its number",
+      withExceptions = AssertionError.class)
+  void resultsGoOnWhileTheJobTopicRefusesToNumberANewPartition() throws Exception {
+    try (Site site = new Site(folder, "2s", example())) {
+      site.createInput(1, "LogAppendTime");
+      createClicks(1, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, site.topics().job());
+      var tiny =
+          new AlterConfigOp(new ConfigEntry("max.message.bytes", "10"), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(tiny))).all().get();
+      admin.createPartitions(Map.of(clicks, NewPartitions.increaseTo(2))).all().get();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> node.output().contains("The input's new partitions"));
+      long startMs = System.currentTimeMillis() + 3 * Site.WINDOW_MS;
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> System.currentTimeMillis() > startMs + 5 * Site.WINDOW_MS);
+
+      assertThat(site.results(site.topics().results()))
+          .anyMatch(record -> record.json().get("window_start").asLong() >= startMs);
     }
   }
 
