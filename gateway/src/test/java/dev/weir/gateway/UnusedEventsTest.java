@@ -176,6 +176,21 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aBreakdownsPaceAllowsForWhatItsSampleLeftOut() throws Exception {
+    served.add(
+        window(0).commit(),
+        log.window(0, 0).phone("c1", Log.bound(40, 30, 50)).unlisted(60).commit());
+
+    JsonNode row =
+        served
+            .get("/api/queries/pacing_by_device/totals?device=tablet&" + range(0, 1))
+            .json()
+            .at("/rows/0");
+
+    assertThat(row.at("/pace/spend").asLong()).isEqualTo(60);
+  }
+
+  @Test
   void lateEventsDegradeTheEarlierWindowsThatMayLackThemAndNoOthers() throws Exception {
     publishInEventTime(
         window ->

@@ -47,4 +47,16 @@ public final class MissedStretch {
   public CutDoubt doubtOf(long cut) {
     return CutDoubt.of(earliestEnd, cut, latestEnd);
   }
+
+  /**
+   * Takes a cut from before the job's first start at its word, and gives its doubt. Records that
+   * were deleted since an earlier cut have no word: they may have come after that start.
+   */
+  public CutDoubt believe(long cut, boolean isFirst) {
+    if (!isFirst && leastCut < cut && cut < logStart) {
+      return doubtOf(cut);
+    }
+    hadReached(cut);
+    return CutDoubt.NONE;
+  }
 }

@@ -56,4 +56,12 @@ class MissedStretchTest {
   void nothingIsMovedIfAllThatIsDeletedHadBeenCut() {
     assertThat(new MissedStretch(CUT_AT_10, 10, 400).cut(10, 15)).isEqualTo(10);
   }
+
+  @Test
+  void aBoundaryThatTheFirstNodeLeftUncutDoesNotDateWhatWasDeletedSince() {
+    MissedStretch stretch = new MissedStretch(CUT_AT_10, 100, 130);
+
+    assertThat(stretch.believe(stretch.cut(100, 105), false)).isEqualTo(new CutDoubt(89, 31));
+    assertThat(stretch.doubtOf(130)).isEqualTo(new CutDoubt(120, 0));
+  }
 }

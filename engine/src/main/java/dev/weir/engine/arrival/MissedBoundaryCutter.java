@@ -184,8 +184,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       long offset = stretch.cut(at.offset(), believedAfter);
       CutDoubt doubt = stretch.doubtOf(offset);
       if (isBelieved) {
-        doubt = CutDoubt.NONE;
-        stretch.hadReached(offset);
+        doubt = stretch.believe(offset, isFirstCut);
       } else if (seenEnd.isPresent()) {
         doubt = CutDoubt.of(seenEnd.getAsLong(), offset, seenEnd.getAsLong());
       }

@@ -96,16 +96,18 @@ public final class BreakdownTotals {
         .map(
             own -> {
               var shortfalls = ofParts.finisher().allowFor(unused, filter, own.getValue());
-              return ofParts
-                  .finisher()
-                  .finish(
-                      own.getKey(),
-                      own.getValue(),
-                      adding.sketches.get(own.getKey()),
-                      reasons,
-                      shortfalls,
-                      hasUnseen,
-                      missingWindows);
+              GroupTotal total =
+                  ofParts
+                      .finisher()
+                      .finish(
+                          own.getKey(),
+                          own.getValue(),
+                          adding.sketches.get(own.getKey()),
+                          reasons,
+                          shortfalls,
+                          hasUnseen,
+                          missingWindows);
+              return ofParts.finisher().withPace(total, own.getValue());
             })
         .toList();
   }

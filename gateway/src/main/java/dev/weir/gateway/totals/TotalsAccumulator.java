@@ -64,7 +64,10 @@ public final class TotalsAccumulator {
    */
   private UnlistedAllowance unlisted;
 
-  /** The part of that which is for groups that were read, but that a table had no room for. */
+  /**
+   * The part of that which is for groups that were read, but that a table or a breakdown's sample
+   * had no room for.
+   */
   private UnlistedAllowance crowdedOut;
 
   private final Set<String> reasons = new HashSet<>();
@@ -234,7 +237,7 @@ public final class TotalsAccumulator {
       return;
     }
     unlisted = unlisted.plus(more);
-    if (!hasBreakdown && shards.stream().noneMatch(piece -> piece.certainty() == Certainty.OPEN)) {
+    if (shards.stream().noneMatch(piece -> piece.certainty() == Certainty.OPEN)) {
       crowdedOut = crowdedOut.plus(more.finiteCeilings());
     }
     if (isByGroup) {
@@ -369,7 +372,7 @@ public final class TotalsAccumulator {
   private double[] toPaceOn(Parts parts, UnlistedAllowance owed) {
     double[] bounded = parts.bounded.sums();
     owed.addAllowancesTo(bounded);
-    crowdedOut.addTo(bounded);
+    disclosed(crowdedOut).addTo(bounded);
     rules.finisher().allowFor(unused, filter, bounded);
     for (int slot = 0; slot < rules.slots(); slot++) {
       double assumed =
