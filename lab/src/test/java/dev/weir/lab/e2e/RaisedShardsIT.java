@@ -56,12 +56,18 @@ class RaisedShardsIT {
               "--duration=0",
               "--max-lag=60");
 
+      ChildProcess tail =
+          site.start(
+              "tail", "--namespace", site.topics().namespace(), "--query", "pacing", "--json");
+      await().atMost(Site.PATIENCE).until(() -> tail.output().contains("\"shard\":1"));
       Path raised = site.write("raised.yaml", site.jobText().replace("shards: 2", "shards: 3"));
       Site.succeed(site.start("apply", "--job", raised));
       long boundaryMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
       long toMs = boundaryMs + 2 * Site.WINDOW_MS;
       site.awaitWindowsPast(toMs);
       load.kill();
+      await().atMost(Site.PATIENCE).until(() -> tail.output().contains("\"shard\":2"));
+      tail.kill();
 
       assertTotal(site, port, fromMs, toMs);
       node.stop(Duration.ofSeconds(30));
