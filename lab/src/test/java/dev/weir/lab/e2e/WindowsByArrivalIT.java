@@ -219,11 +219,8 @@ class WindowsByArrivalIT {
         var producer = Impressions.producer(Map.of())) {
       site.createInput(1, "CreateTime");
       var node = site.startNode();
-      // A slow start can publish windows before any end is read, and only such an end rules out a
-      // loss.
-      site.awaitWindows(all -> all.stream().anyMatch(window -> !window.cutByTimestamps()));
       // The kill may come before a later boundary is cut, and a bill could not begin at that one.
-      long fromMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
+      long fromMs = site.awaitWindows(all -> !all.isEmpty()).get(0).windowStart();
       site.awaitWindowsPast(System.currentTimeMillis());
       node.kill();
       long racedMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
