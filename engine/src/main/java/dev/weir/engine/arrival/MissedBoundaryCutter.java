@@ -384,7 +384,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         each -> moving.contains(each) && !each.search(found.get(each.end.partition())))) {
       return nextCut(topic, behind, lastMs);
     }
-    long firstCutMs = cuts.firstTakenAtMs();
+    // A source that a change added had no backlog: its first window was still to come.
+    JobHistory versions = history.get();
+    boolean isOriginal =
+        versions.firstWith(versions.inputTopics().indexOf(topic.topic())).equals(versions.first());
+    long firstCutMs = isOriginal ? cuts.firstTakenAtMs() : 0;
     boolean isBelieved = nextMs <= firstCutMs;
     long untilMs = isBelieved ? Math.min(lastMs, firstCutMs) : lastMs;
     for (Behind each : due) {

@@ -10,6 +10,7 @@ import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.lab.faults.rig.Wait;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -103,6 +104,32 @@ class SourcesIT {
     }
   }
 
+  @Test
+  void aSourceThatIsAddedWhileNoNodeRunsIsNotCutAtItsProducersWord() throws Exception {
+    String alone = example().replaceFirst("(?s)  clicks:\n.*", "queries:\n" + SPEND);
+    try (Site site = new Site(folder, "4s", alone)) {
+      site.createInput(1, "CreateTime");
+      createClicks(1, "CreateTime");
+      var node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      node.kill();
+      addClicks(site);
+      long heldMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
+      Wait.untilTime(heldMs);
+      producer
+          .send(new ProducerRecord<>(clicks, 0, heldMs - 60_000, null, CLICK.formatted(0)))
+          .get();
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      Wait.untilTime(toMs);
+      site.startNode();
+      site.awaitWindowsPast(toMs);
+
+      assertThat(site.results(site.topics().results()))
+          .filteredOn(result -> result.query().equals("pacing"))
+          .anyMatch(result -> result.text().contains("uncertain_cut"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSourceThatIsGoneStopsOnlyItsOwnQueriesRecounts(boolean isReplaced) throws Exception {
@@ -172,13 +199,7 @@ class SourcesIT {
       site.awaitWindows(windows -> !windows.isEmpty());
       send(site, 2, 2); // These clicks come before the job reads their topic.
 
-      String both =
-          example()
-              .replace("topic: impressions", "topic: " + site.input())
-              .replace("'10' SECOND", "'2' SECOND")
-              .replace("deadline: 2s", "deadline: 4s")
-              .concat("namespace: " + site.topics().namespace());
-      Site.succeed(site.start("apply", "--job", site.write("both.yaml", both)));
+      addClicks(site);
       long addedMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
       site.awaitWindowsPast(addedMs);
       send(site, 2, 2);
@@ -381,6 +402,16 @@ class SourcesIT {
     return Files.readString(InstallDirectory.path().resolve("examples/pacing-sources.yaml"))
             .replace("topic: clicks", "topic: " + clicks)
         + SPEND;
+  }
+
+  private void addClicks(Site site) throws Exception {
+    String both =
+        example()
+            .replace("topic: impressions", "topic: " + site.input())
+            .replace("'10' SECOND", "'2' SECOND")
+            .replace("deadline: 2s", "deadline: 4s")
+            .concat("namespace: " + site.topics().namespace());
+    Site.succeed(site.start("apply", "--job", site.write("both.yaml", both)));
   }
 
   private void createClicks(int partitions, String stamps) throws Exception {
