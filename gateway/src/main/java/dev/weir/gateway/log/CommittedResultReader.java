@@ -123,6 +123,7 @@ final class CommittedResultReader {
             .get(shard)
             .parserOf(
                 batch.producerId(),
+                batch.producerEpoch(),
                 batch.baseOffset(),
                 () -> readers.parserFor(batch, topic, shard))
             .orElse(null);

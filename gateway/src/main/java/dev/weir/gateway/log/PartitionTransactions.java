@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
  * none, so that an answer never has to change from on time to late.
  */
 final class PartitionTransactions {
-  private record Open(ShardResultParser parser, long firstOffset) {}
+  private record Open(ShardResultParser parser, int epoch, long firstOffset) {}
 
   private final boolean streamed;
   private final Map<Long, Open> byProducer = new HashMap<>();
@@ -42,12 +42,17 @@ final class PartitionTransactions {
     this.streamed = streamed;
   }
 
-  /** The parser of a producer's transaction. If it has none, one begins at the offset. */
+  /**
+   * The parser of a producer's transaction. If it has none, one begins at the offset. One of an
+   * earlier epoch has lost its marker, and may have been aborted, so it is dropped.
+   */
   Optional<ShardResultParser> parserOf(
-      long producerId, long offset, Supplier<Optional<ShardResultParser>> parsers) {
+      long producerId, int epoch, long offset, Supplier<Optional<ShardResultParser>> parsers) {
+    byProducer.computeIfPresent(producerId, (id, known) -> known.epoch == epoch ? known : null);
     Open open =
         byProducer.computeIfAbsent(
-            producerId, id -> parsers.get().map(parser -> new Open(parser, offset)).orElse(null));
+            producerId,
+            id -> parsers.get().map(parser -> new Open(parser, epoch, offset)).orElse(null));
     return Optional.ofNullable(open).map(Open::parser);
   }
 

@@ -18,7 +18,7 @@ class PartitionTransactionsTest {
     var transactions = new PartitionTransactions(true);
     for (int n = 0; n < results; n++) {
       var parser = log.window(n, 0).written(ResultTopic.RESULTS);
-      transactions.parserOf(1, 2L * n, () -> Optional.of(parser));
+      transactions.parserOf(1, 0, 2L * n, () -> Optional.of(parser));
       transactions.commit(1, 0);
     }
     var threads = ManagementFactory.getThreadMXBean();

@@ -246,6 +246,10 @@ public final class FetchedBatch implements EventBatch {
     return header.producerId();
   }
 
+  public int producerEpoch() {
+    return header.producerEpoch();
+  }
+
   @Override
   public int leaderEpoch() {
     return header.partitionLeaderEpoch();

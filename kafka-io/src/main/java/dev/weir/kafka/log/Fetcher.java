@@ -220,6 +220,9 @@ public final class Fetcher {
     } else if (FetchResponse.isDivergingEpoch(data)) {
       return new Fetched<>(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
     }
+    if (isolation == IsolationLevel.READ_UNCOMMITTED) {
+      data.setLastStableOffset(data.highWatermark()); // No open transaction ends such a read.
+    }
     Fetched<FetchedBatch> fetched = read(data, iterator);
     if (!fetched.batches().isEmpty()) {
       usualBatchBytes += (fetched.batches().get(0).bytes() - usualBatchBytes) / 4;
