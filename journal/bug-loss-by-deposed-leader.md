@@ -9,3 +9,5 @@ Independent trials of failover and of records under faults found it. A reader re
 **Cost.** A real loss is reported two round trips later.
 
 **Test.** `SplitBrokerTest.anOffsetThatADeposedLeaderLacksIsNotLost`.
+
+**What the first fix missed.** The case still broke in two runs of two. A reader also takes an end from its search for a place, which was not held to the quorum. Now it is (`LeaderCheck`), as `SplitBrokerTest.aReaderIsNotPlacedByADeposedLeader` shows.

@@ -10,6 +10,7 @@ import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -67,7 +68,7 @@ final class AcceptCommand implements Callable<Integer> {
   private List<InputDoubt> accept(KafkaSettings kafka, long fromMs, long endMs) {
     JobManifest manifest = jobOptions.manifest(kafka);
     Job job = manifest.job();
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try (var input =

@@ -16,6 +16,7 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -101,7 +102,7 @@ final class ExportCommand implements Runnable {
 
   /** Whether this command has exported a query. With {@code --into}, any export there counts. */
   private boolean isBegun(KafkaSettings kafka, String query, ExportTurn turn) {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       String group = groupOf(query, describe(admin, outputOf(query)).topicId());
       var offsets =
           KafkaFutures.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
@@ -118,7 +119,7 @@ final class ExportCommand implements Runnable {
       JobManifest manifest,
       String query,
       ExportTurn turn) {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       Uuid topicId = create(admin, manifest.shards());
       TopicNames topics = jobOptions.topics();
       String name = groupOf(query, topicId);

@@ -6,6 +6,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.binary.BinaryAllFieldsReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,7 +112,7 @@ final class InitCommand implements Callable<Integer> {
 
   private Optional<String> fault(KafkaSettings settings) {
 
-    try (Admin admin = settings.admin()) {
+    try (Admin admin = ProvenAdmin.of(settings)) {
       return InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
           .flatMap(config -> InputSettingsWatcher.faultOf(config, topic, settings, true));
     }

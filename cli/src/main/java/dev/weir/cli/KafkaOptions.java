@@ -2,6 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,7 +43,7 @@ public final class KafkaOptions {
   /** The settings, once a broker has answered to them. Otherwise says what to put right. */
   public KafkaSettings connect() {
     KafkaSettings kafka = settings();
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       kafka.liveBrokers(admin, PATIENCE);
     } catch (TimeoutException e) {
       throw new SetupException(e.getMessage(), e);

@@ -11,6 +11,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.adhoc.AdHocInput;
 import dev.weir.engine.adhoc.RoundReaders;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -120,7 +121,7 @@ final class QueryCommand implements Callable<Integer> {
     Job job =
         JobFile.parseWith(jobFile == null ? JobFile.defaultText() : JobFile.read(jobFile), sql);
     KafkaSettings kafka = kafkaOptions.connect();
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         TableTrial tables = new TableTrial(kafka, job)) {
       AdHocInput input = new AdHocInput(kafka, admin, job);
       AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs);

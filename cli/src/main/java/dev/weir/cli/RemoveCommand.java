@@ -6,6 +6,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.node.JobRemoval;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -38,7 +39,7 @@ final class RemoveCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames names = jobOptions.topics();
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       JobRemoval listed = find(kafka, admin, names);
       listed.requireNoNodes();
       list("These topics will be deleted, with every result and recount", listed.topics());

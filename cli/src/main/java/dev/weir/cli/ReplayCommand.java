@@ -8,6 +8,7 @@ import dev.weir.engine.node.TopicClashes;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
   }
 
   private void create(KafkaSettings settings, int shards) {
-    try (Admin admin = settings.admin()) {
+    try (Admin admin = ProvenAdmin.of(settings)) {
       NewTopic topic = new NewTopic(into, Optional.of(shards), Optional.empty());
       KafkaFutures.await(admin.createTopics(List.of(topic)).all());
     } catch (TopicExistsException e) {

@@ -51,6 +51,7 @@ public final class InputSettingsWatcher {
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
   private volatile String topicId = "";
+  private volatile int partitions;
   private volatile Durability durability = Durability.UNKNOWN;
   private long steps;
   private long warnedMs;
@@ -161,6 +162,11 @@ public final class InputSettingsWatcher {
     return topicId;
   }
 
+  /** Its proven partition count of a few seconds ago, or 0 at first. For any thread. */
+  public int partitions() {
+    return partitions;
+  }
+
   /** Looks at the settings now. Windows by arrival do without them if they are hidden. */
   public void look() {
     lookAtOwn();
@@ -180,12 +186,14 @@ public final class InputSettingsWatcher {
       if (steps++ % STEPS_BETWEEN_IDS == 0) {
         var soon = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
         var found = await(admin.describeTopics(List.of(topic), soon).allTopicNames());
+        partitions = found.get(topic).partitions().size();
         topicId = found.get(topic).topicId().toString();
       }
       failures.succeeded();
     } catch (UnknownTopicOrPartitionException deleted) {
       // It has no offsets to skip, and must not keep readers from skipping another source's.
       lookedMs = clock.nowMs();
+      partitions = 0;
       failures.failed(deleted);
     } catch (KafkaException e) {
       failures.failed(e);

@@ -28,8 +28,16 @@ public interface LogClock extends WorkerThread.Task {
   default void follow(List<String> inputTopics) {}
 
   /**
-   * Waits for a broker's stamp, before which the time is only this machine's guess. A clock that
-   * places cuts throws Kafka's {@code TimeoutException} if none comes.
+   * Waits for a broker's stamp, before which the time is only this machine's guess. It throws
+   * Kafka's {@code TimeoutException} if none comes.
    */
   void awaitFirstReading();
+
+  /**
+   * The same for a caller that only waits for windows to end. A clock that places no cuts may let
+   * it go on with the guess.
+   */
+  default void awaitTimeToWaitBy() {
+    awaitFirstReading();
+  }
 }

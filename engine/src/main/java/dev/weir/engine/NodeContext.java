@@ -8,6 +8,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicFollower;
+import dev.weir.kafka.probe.ProvenAdmin;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +136,7 @@ public record NodeContext(
    */
   public Optional<Admin> ownAdminIfFar() {
     return input.description().isTooFarToShare(manifest.shards())
-        ? Optional.of(kafka.ownAdmin())
+        ? Optional.of(ProvenAdmin.own(kafka))
         : Optional.empty();
   }
 

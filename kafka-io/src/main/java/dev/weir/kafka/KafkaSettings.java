@@ -144,7 +144,10 @@ public final class KafkaSettings {
     return sharedWithAllCopies;
   }
 
-  /** The admin client that all users of these settings share. Each closes it when it is done. */
+  /**
+   * Kafka's admin client, which believes any one broker: see {@code ProvenAdmin}. All users of
+   * these settings share it, and each closes it when it is done.
+   */
   public Admin admin() {
     return shared.leased(ADMIN, Admin.class);
   }

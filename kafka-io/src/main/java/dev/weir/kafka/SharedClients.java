@@ -70,7 +70,7 @@ public final class SharedClients {
 
   /** A leased client, seen through its interface, whose {@code close} ends only the lease. */
   @SuppressWarnings("unchecked") // A class literal cannot carry type arguments.
-  <T> T leased(Kind<T> kind, Class<? super T> type) {
+  public <T> T leased(Kind<T> kind, Class<? super T> type) {
     Lease<T> lease = lease(kind);
     InvocationHandler forward =
         (proxy, method, arguments) -> {

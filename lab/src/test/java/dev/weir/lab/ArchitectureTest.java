@@ -121,6 +121,50 @@ class ArchitectureTest {
         .containsExactlyInAnyOrder("BatchReader", "KafkaInputLog", "ArrivalConnection");
   }
 
+  /** The doctor reports what a broker says, even alone, and the demo has only one. */
+  @Test
+  void adminClientsComeFromProvenAdmin() {
+    assertThat(
+            productClassesThatUse(".*KafkaSettings\\.(admin|\\w+Admin)\\(\\)")
+                .filter(name -> !name.equals("KafkaSettings")))
+        .as("Kafka's admin client believes one broker. Use ProvenAdmin.of(kafka)")
+        .containsExactlyInAnyOrder("ProvenAdmin", "DoctorCommand", "LocalKafka");
+    assertThat(
+            productClassesThatUse(
+                ".*\\.clients\\.admin\\.\\w*Admin(Client)?\\.(create|<init>)\\(.*"))
+        .containsExactly("KafkaSettings");
+  }
+
+  /** A group's member looks only for leaders' zones. */
+  @Test
+  void oneClassAsksKafkasConsumerForEndsAndPartitions() {
+    String questions =
+        "endOffsets|beginningOffsets|offsetsForTimes|seekToEnd|currentLag|partitionsFor|listTopics";
+    assertThat(
+            productClassesThatUse(
+                ".*\\.clients\\.consumer\\.\\w*Consumer\\.(" + questions + ")\\(.*"))
+        .containsExactlyInAnyOrder("TopicReader", "GroupMembership");
+  }
+
+  /** These ask in a leader's epoch, and conclude nothing that other brokers have not seconded. */
+  @Test
+  void onlyClassesThatProveLeadersAskABrokerForOffsets() {
+    assertThat(productClassesThatUse(".*\\.OffsetRequests\\.(<init>|ofUncommitted)\\(.*"))
+        .as("A deposed leader gives old offsets. Use LeaderOffsetsProbe or TopicEndsProbe")
+        .isSubsetOf(
+            "ArrivalConnection",
+            "InputLeaders",
+            "KafkaInputLog",
+            "InputTopicProbe",
+            "BatchFollower",
+            "EndLookup",
+            "OffsetRequests",
+            "WindowStartLocator",
+            "LeaderOffsetsProbe",
+            "ReadableEndProbe",
+            "TopicEndsProbe");
+  }
+
   private static Stream<String> productClassesThatUse(String member) {
     Predicate<String> matches = Pattern.compile(member).asMatchPredicate();
     return WEIR.that(resideOutsideOfPackages(packages("tools"), packages("lab"))).stream()
@@ -128,7 +172,8 @@ class ArchitectureTest {
             type ->
                 type.getAccessesFromSelf().stream()
                     .anyMatch(access -> matches.test(access.getTarget().getFullName())))
-        .map(JavaClass::getSimpleName);
+        .map(type -> type.getName().replaceAll(".*\\.|\\$.*", ""))
+        .distinct();
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.engine.table.TableSnapshot;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import java.util.ArrayList;
@@ -61,7 +62,7 @@ public final class TableTrial implements AutoCloseable {
 
   private boolean expires(String topic) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       var policy =
           KafkaFutures.await(admin.describeConfigs(List.of(resource)).values().get(resource))
               .get("cleanup.policy");

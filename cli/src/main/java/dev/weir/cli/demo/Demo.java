@@ -14,6 +14,7 @@ import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.status.NodeStatus;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -112,7 +113,7 @@ public final class Demo implements AutoCloseable {
             "message.timestamp.type", "LogAppendTime",
             "retention.bytes", Long.toString(RETAINED_BYTES / size.partitions()),
             "segment.bytes", Integer.toString(32 << 20)));
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       admin.createTopics(List.of(topic)).all().get();
     } catch (ExecutionException e) {
       throw new SetupException("Cannot create the input topic: " + e.getCause().getMessage(), e);

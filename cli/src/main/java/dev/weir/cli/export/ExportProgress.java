@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,7 +68,7 @@ final class ExportProgress {
   /** Finds out where to go on, once every earlier export is fenced. */
   static ExportProgress find(
       KafkaSettings kafka, String group, Set<TopicPartition> sources, String into, int partitions) {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       var names = sources.stream().map(TopicPartition::topic).distinct().toList();
       var topics = await(admin.describeTopics(names).allTopicNames());
       Map<TopicPartition, Long> keys = new HashMap<>();

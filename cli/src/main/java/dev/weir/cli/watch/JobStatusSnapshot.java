@@ -21,6 +21,7 @@ import dev.weir.gateway.health.WindowHealth;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -134,7 +135,7 @@ public record JobStatusSnapshot(
       return List.of();
     }
     Set<String> racks = new TreeSet<>();
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       KafkaFutures.await(admin.describeCluster().nodes()).stream()
           .filter(broker -> broker.hasRack())
           .forEach(broker -> racks.add(broker.rack()));
@@ -157,7 +158,7 @@ public record JobStatusSnapshot(
 
   /** Those that a merger would report, if one ran. */
   private static List<Trouble> doubts(KafkaSettings kafka, Job job) {
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         var input =
             new InputInspection(kafka, admin, job, System::currentTimeMillis, INPUT_PATIENCE)) {
       return InputTroubleDetector.ofDoubts(

@@ -11,6 +11,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.LeaderOffsetsProbe;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,7 +53,7 @@ public final class ArrivalWindowInput implements InputSource {
 
   /** It has an admin client of its own, so that no other question holds up a cut. */
   private void start() {
-    Admin admin = setup.kafka().promptAdmin();
+    Admin admin = ProvenAdmin.prompt(setup.kafka());
     closers.push(() -> admin.close(Duration.ZERO));
     var leaders = new LeaderOffsetsProbe(setup.kafka(), setup.partitions().at(0).topic());
     closers.push(leaders::close);

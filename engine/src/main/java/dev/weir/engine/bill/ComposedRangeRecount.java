@@ -12,6 +12,7 @@ import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +68,7 @@ public final class ComposedRangeRecount {
       ComposedWindowBill bill,
       long sinceMs,
       ExactTotals totals) {
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         var reader = new JobTopicRangeReader(kafka, admin)) {
       Map<Integer, Long> starts = offsetsAt(admin, reader, history, sinceMs);
       for (ComposedWindowBill.Part part : bill.parts()) {
@@ -83,7 +84,7 @@ public final class ComposedRangeRecount {
   }
 
   private static boolean exists(KafkaSettings kafka, String topic) {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       return KafkaFutures.await(admin.listTopics().names()).contains(topic);
     }
   }

@@ -7,6 +7,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.JobTopicRangeReader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ public final class MissingSchemaCheck {
       return;
     }
     Map<Long, Long> unreadable;
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
       unreadable = unreadableAtTheTime(reader, history, byWindow.navigableKeySet());
     }

@@ -36,6 +36,7 @@ import dev.weir.engine.scan.RangeScanner;
 import dev.weir.engine.transaction.ForgottenTransactions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.Decoders;
 import dev.weir.query.json.VectorTrainer;
 import java.time.Duration;
@@ -201,7 +202,7 @@ public final class TimeRangeRecount {
   }
 
   private <T> T withInput(Function<Opened, T> work) {
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin, sources())) {
       requireEverySource();
       requireCutsTopic(reader);
@@ -282,7 +283,7 @@ public final class TimeRangeRecount {
   }
 
   private void awaitEnd(LogClock clock) {
-    clock.awaitFirstReading();
+    clock.awaitTimeToWaitBy();
     if (toMs - patienceMs > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
       throw new SetupException(
           "--to is in the future: the brokers' time is %s, and the last window closes at %s. Give a time that has passed."
@@ -334,7 +335,7 @@ public final class TimeRangeRecount {
   }
 
   private InputGaps gaps(LogClock clock) {
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         var input =
             new InputInspection(
                 kafka, admin, job, sources(), clock::nowMs, Duration.ofMillis(PATIENCE_MS))) {

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * The brokers' clocks, read just after each window ends by writing to a partition that each of them
@@ -37,7 +38,8 @@ public final class BrokerClock implements LogClock {
 
   private static final long RETRY_MS = 20;
 
-  private static final long FIRST_READING_PATIENCE_MS = 3000;
+  private static final long FIRST_READING_PATIENCE_MS = 20_000;
+  private static final long BRIEF_PATIENCE_MS = 3000;
   private static final long QUICK_SURVEY_MS = 250;
   private static final long LONGEST_GAP_MS = 20_000;
   private static final long SILENCE_MS = 2000;
@@ -45,6 +47,7 @@ public final class BrokerClock implements LogClock {
 
   private volatile List<String> inputTopics;
 
+  private final String clockTopic;
   private final BrokerClient brokers;
   private final BrokerClockProbe clockProbe;
   private final ClockPartitionAssigner assigner;
@@ -56,6 +59,7 @@ public final class BrokerClock implements LogClock {
   private final BrokerStalls stalls = new BrokerStalls();
   private volatile long recoveredMs;
   private volatile long windowMs;
+  private volatile long clockLeaders;
   private Set<Integer> inputLeaders = Set.of();
   private long surveyAtMs = Long.MIN_VALUE / 2;
 
@@ -69,7 +73,8 @@ public final class BrokerClock implements LogClock {
     suspension = new SuspensionDetector(wallMs, ClockOffsetEstimator::monotonicMs);
     this.inputTopics = inputTopics;
     this.windowMs = windowMs;
-    brokers = new BrokerClient(kafka, topics.clock());
+    clockTopic = topics.clock();
+    brokers = new BrokerClient(kafka, clockTopic);
     clockProbe = new BrokerClockProbe(brokers);
     assigner = new ClockPartitionAssigner(admin, topics);
   }
@@ -119,18 +124,37 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public void awaitFirstReading() {
-    long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
-    while (byBroker.values().stream().noneMatch(reading -> reading.passedMs > 0)
-        && monotonicMs() < giveUpMs) {
+    if (!isReadWithin(FIRST_READING_PATIENCE_MS)) {
+      throw new TimeoutException(
+          "Cannot read the time from most brokers by writing to " + clockTopic);
+    }
+  }
+
+  /** Windows close on each broker's own stamps, so this machine's time can do no harm. */
+  @Override
+  public void awaitTimeToWaitBy() {
+    isReadWithin(BRIEF_PATIENCE_MS);
+  }
+
+  /** Waits for the stamps of most of the brokers that have a partition to stamp. */
+  private boolean isReadWithin(long patienceMs) {
+    long giveUpMs = monotonicMs() + patienceMs;
+    while (2 * byBroker.values().stream().filter(each -> each.passedMs > 0).count()
+        <= clockLeaders) {
+      if (monotonicMs() >= giveUpMs) {
+        return false;
+      }
       WorkerThread.rest(10);
     }
+    return true;
   }
 
   @Override
   public void step() {
-    List<PartitionInfo> partitions =
-        new ArrayList<>(brokers.partitionsOf(brokers.partitions().at(0).topic()));
+    List<PartitionInfo> partitions = new ArrayList<>(brokers.partitionsOf(clockTopic));
     assigner.extraTopics().forEach(topic -> partitions.addAll(brokers.partitionsOf(topic)));
+    clockLeaders =
+        partitions.stream().flatMap(each -> Stream.ofNullable(each.leader())).distinct().count();
     if (monotonicMs() >= surveyAtMs) {
       boolean changing = assigner.mend(partitions, inputPartitions(), monotonicMs());
       surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);

@@ -8,6 +8,7 @@ import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.CommittedCheckpointText;
 import dev.weir.engine.CpuNeed;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -16,6 +17,7 @@ import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.status.NodeStatusFollower;
 import dev.weir.engine.warm.JitWarmUp;
 import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.probe.CoordinatorProbe;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -105,6 +106,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private final Supplier<LatestSamplePlans> plans;
   private final JitWarmUp warmUp;
   private final ColdJoin coldJoin;
+  private final CoordinatorProbe coordinator;
   private final Map<Integer, OffsetAndMetadata> uncommitted = new HashMap<>();
 
   /** The partitions that it must hand over, and until when it waits for each of the others. */
@@ -132,6 +134,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private boolean placedLast;
   private Map<String, Integer> partitionsSeen = Map.of();
   private int partitionsPlaced;
+  private int provenWhenPlaced;
 
   public GroupMembership(
       NodeContext context,
@@ -149,6 +152,7 @@ public final class GroupMembership implements WorkerThread.Task {
     coldJoin = new ColdJoin(warmUp::isWarm);
     balancer = new RebalancePlanner(context.manifest().shards());
     statuses = new NodeStatusFollower(context);
+    coordinator = new CoordinatorProbe(context.kafka(), context.topics().group());
     sessionTimeoutMs = offer.sessionTimeoutMs();
     subscribe();
   }
@@ -186,26 +190,47 @@ public final class GroupMembership implements WorkerThread.Task {
     return context.partitions();
   }
 
-  /** How many partitions there are to place, given how many each topic is known to have. */
-  int partitionCount(ToIntFunction<String> ofTopic) {
+  /** How many partitions there are to place. The consumer's broker may not have heard of all. */
+  int partitionCount(Cluster told) {
     Job job = context.compiled().job();
-    partitionsSeen =
-        job.topics().stream().collect(Collectors.toMap(topic -> topic, ofTopic::applyAsInt));
+    partitionsSeen = new HashMap<>();
+    for (int source = 0; source < job.topics().size(); source++) {
+      String topic = job.topics().get(source);
+      InputSettingsWatcher proven = context.input(source);
+      boolean isSameTopic = proven.topicId().equals(told.topicId(topic).toString());
+      partitionsSeen.put(
+          topic,
+          Math.max(told.partitionsForTopic(topic).size(), isSameTopic ? proven.partitions() : 0));
+    }
+    provenWhenPlaced = provenPartitions();
     context.numbering().coverSoon(partitionsSeen);
     partitionsPlaced = context.numbering().count(job, partitionsSeen);
     return partitionsPlaced;
+  }
+
+  private int provenPartitions() {
+    return IntStream.range(0, context.compiled().job().topics().size())
+        .map(source -> context.input(source).partitions())
+        .sum();
   }
 
   private TopicPartition at(int number) {
     return context.numbering().at(context.compiled().job(), number);
   }
 
-  /** Partitions that were added to one of several topics can be placed once they have numbers. */
-  private void placeNewlyNumbered() {
+  /**
+   * The consumer may never hear of added partitions. And those of one of several topics can be
+   * placed only once they have numbers.
+   */
+  private void placeAddedPartitions() {
     Job job = context.compiled().job();
-    if (!partitionsSeen.isEmpty()
-        && context.numbering().coverSoon(partitionsSeen)
-        && context.numbering().count(job, partitionsSeen) > partitionsPlaced) {
+    if (partitionsSeen.isEmpty()) {
+      return;
+    }
+    int seen = partitionsSeen.values().stream().mapToInt(Integer::intValue).sum();
+    if (provenPartitions() > Math.max(seen, provenWhenPlaced)
+        || (context.numbering().coverSoon(partitionsSeen)
+            && context.numbering().count(job, partitionsSeen) > partitionsPlaced)) {
       partitionsSeen = Map.of();
       consumer.enforceRebalance("the input has new partitions");
     }
@@ -314,6 +339,7 @@ public final class GroupMembership implements WorkerThread.Task {
   @Override
   public void step() {
     followInput();
+    coordinator.check(consumer);
     try {
       boolean isHandingOver =
           !applied || !toHandOver.isEmpty() || context.clock().nowMs() < handedOverMs + 2 * POLL_MS;
@@ -331,7 +357,7 @@ public final class GroupMembership implements WorkerThread.Task {
       }
       evenOut();
       askForWorkOnceWarm();
-      placeNewlyNumbered();
+      placeAddedPartitions();
       followLeaders();
     } catch (RetriableException | WakeupException e) {
       LOG.debug("The group coordinator did not answer", e);
@@ -476,6 +502,7 @@ public final class GroupMembership implements WorkerThread.Task {
     } catch (KafkaException e) {
       LOG.debug("The last checkpoints were not saved", e);
     } finally {
+      coordinator.close();
       statuses.close();
       consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
     }

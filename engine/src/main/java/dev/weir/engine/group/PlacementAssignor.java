@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
@@ -47,9 +46,7 @@ public final class PlacementAssignor implements ConsumerPartitionAssignor, Confi
         .groupSubscription()
         .forEach(
             (id, joined) -> members.put(id, read(joined.userData(), WorkPlacement.Member.class)));
-    int partitions =
-        membership.partitionCount(
-            topic -> Objects.requireNonNullElse(cluster.partitionCountForTopic(topic), 0));
+    int partitions = membership.partitionCount(cluster);
     // A node that was cut off may be in the group twice, until its old session runs out.
     Map<String, String> idOfNode = new HashMap<>();
     members.forEach(

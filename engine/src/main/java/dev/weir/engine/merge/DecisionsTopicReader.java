@@ -9,6 +9,7 @@ import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,7 +66,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
       reader.close();
       throw e;
     }
-    admin = kafka.admin();
+    admin = ProvenAdmin.of(kafka);
   }
 
   /** Runs a lookup for a caller that must not wait on this topic. */

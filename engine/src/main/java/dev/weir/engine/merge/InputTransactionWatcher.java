@@ -5,6 +5,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 import dev.weir.core.job.Job;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,7 @@ final class InputTransactionWatcher implements WorkerThread.Task {
 
   /** Transactions that ended before {@code sinceMs} do not count. */
   InputTransactionWatcher(KafkaSettings kafka, Job job, long sinceMs, LongSupplier clockMs) {
-    admin = kafka.admin();
+    admin = ProvenAdmin.of(kafka);
     this.job = job;
     this.sinceMs = sinceMs;
     this.clockMs = clockMs;

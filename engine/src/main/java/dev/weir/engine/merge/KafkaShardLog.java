@@ -33,7 +33,6 @@ import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.TopicLeaders;
-import dev.weir.kafka.log.TopicQuorum;
 import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -416,7 +415,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     for (int source = 0; source < inputs.size(); source++) {
       String topic = context.compiled().job().topics().get(source);
       if (!KafkaFutures.isDoneWithin(inputs.get(source), COUNT_ANSWER_TIME)) {
-        throw TopicQuorum.unanswered(topic);
+        throw new TimeoutException(
+            "Too few brokers answer to be sure of the partitions of " + topic);
       }
       TopicLeaders proven = KafkaFutures.await(inputs.get(source));
       boolean isSame = proven.topicId().equals(InputIds.of(decision.inputId(), source));

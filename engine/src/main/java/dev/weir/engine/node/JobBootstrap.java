@@ -17,6 +17,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -120,7 +121,7 @@ final class JobBootstrap {
   /** It waits for Kafka. */
   static Optional<JobHistory> storedHistory(
       KafkaSettings kafka, TopicNames topics, StartupRetrier retrier) {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       return runningJob(kafka, admin, topics, retrier)
           .flatMap(any -> retrier.waitFor(THE_TOPICS, () -> JobHistory.read(kafka, topics)));
     }

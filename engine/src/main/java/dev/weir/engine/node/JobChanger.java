@@ -22,6 +22,7 @@ import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -110,7 +111,7 @@ public final class JobChanger {
     requireChangeable(known, wanted);
     requireShards(known.latest(), wanted);
     TopicNames topics = new TopicNames(job.namespace());
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {

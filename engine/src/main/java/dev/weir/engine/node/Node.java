@@ -28,6 +28,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.batch.NativeCodecs;
 import dev.weir.kafka.probe.ProbeClient;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.table.FollowedTable;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -118,7 +119,7 @@ public final class Node implements AutoCloseable {
         JobBootstrap.givenJob(
             options.jobFile(), names -> JobBootstrap.storedHistory(kafka, names, retrier));
     TopicNames topics = new TopicNames(given.namespace());
-    Admin admin = kafka.admin();
+    Admin admin = ProvenAdmin.of(kafka);
     closers.push(() -> admin.close(Duration.ZERO));
     Job job =
         options.mayChangeJob()

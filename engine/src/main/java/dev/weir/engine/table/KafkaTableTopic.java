@@ -2,6 +2,7 @@ package dev.weir.engine.table;
 
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.kafka.probe.TopicEnds;
 import dev.weir.kafka.probe.TopicEndsProbe;
 import java.time.Duration;
@@ -34,7 +35,7 @@ record KafkaTableTopic(KafkaSettings kafka, TopicEndsProbe probe, String name)
   public long tombstoneLifeMs() {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
     var options = new DescribeConfigsOptions().timeoutMs((int) PATIENCE.toMillis());
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       var configs = KafkaFutures.await(admin.describeConfigs(List.of(topic), options).all());
       return Long.parseLong(configs.get(topic).get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value());
     } catch (AuthorizationException refused) {

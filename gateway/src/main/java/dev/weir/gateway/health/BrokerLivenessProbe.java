@@ -5,6 +5,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.probe.ProbeClient;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,7 +70,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     // Not the clock topic, which keeps a partition for each broker that the cluster has ever had.
     topics.addAll(List.of(own.results(), own.partials(), own.ledger(), own.status()));
     inputTopic.map(InputProbeConfig::topic).ifPresent(topics::add);
-    admin = kafka.admin();
+    admin = ProvenAdmin.of(kafka);
     client = new ProbeClient(kafka);
     brokers = client.call(shared -> shared);
     input = inputTopic.map(topic -> new InputTopicProbe(kafka, admin, brokers, topic, clock));

@@ -6,6 +6,7 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.follow.BatchFollower;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
@@ -75,7 +76,7 @@ final class CorrectionReader implements AutoCloseable {
 
   private void open() {
     String topic = readers.nameOf(ResultTopic.CORRECTIONS);
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       long[] positions =
           new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs(), resumeMs);
       var reader = readers.open(ResultTopic.CORRECTIONS, positions, news::addAll);

@@ -7,6 +7,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.follow.BatchFollower;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
@@ -57,7 +58,7 @@ final class HistoryBackfill implements RetryingThread.Work {
 
   @Override
   public void run() throws InterruptedException {
-    try (Admin admin = kafka.admin();
+    try (Admin admin = ProvenAdmin.of(kafka);
         BatchFollower tail = new BatchFollower(kafka, topic, positions, this::take)) {
       OffsetsByTime offsets = new OffsetsByTime(admin, topic, store.shards());
       while (store.rebuilding()) {

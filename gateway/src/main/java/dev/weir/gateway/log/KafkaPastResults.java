@@ -6,6 +6,7 @@ import dev.weir.gateway.store.PastResults;
 import dev.weir.gateway.store.RollupGaps;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.BatchFollower;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntPredicate;
@@ -22,7 +23,7 @@ record KafkaPastResults(KafkaSettings kafka, int shards, ResultReaderFactory rea
       ResultTopic topic, long sinceMs, RollupGaps wanted, Predicate<ShardResult> receiver) {
     long[] positions;
     long[] ends;
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       OffsetsByTime offsets = new OffsetsByTime(admin, readers.nameOf(topic), shards);
       positions = offsets.at(sinceMs);
       ends = offsets.ends();

@@ -11,6 +11,7 @@ import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.LastEpochs;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -140,7 +141,7 @@ final class LiveResultFollower implements AutoCloseable {
 
   private void follow() throws InterruptedException {
 
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       readers.catchUp();
       if (sums == null) {
         restore(admin);

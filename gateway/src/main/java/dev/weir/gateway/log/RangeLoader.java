@@ -14,6 +14,7 @@ import dev.weir.gateway.totals.WindowCountsByCertainty;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.BatchFollower;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -77,7 +78,7 @@ public final class RangeLoader {
 
   /** A late event is counted by the window that closes after it came, which may be any since. */
   private long endOfNextToClose() {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       long newestMs =
           new OffsetsByTime(admin, readers.nameOf(ResultTopic.RESULTS), store.shards()).newestMs();
       return roundUp(newestMs - store.versions().scheduleAt(query, newestMs).latenessMs());
@@ -144,7 +145,7 @@ public final class RangeLoader {
   private boolean read(
       ResultTopic topic, long sinceMs, long patienceMs, BooleanSupplier wantsMore) {
     long[] positions;
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       positions = new OffsetsByTime(admin, readers.nameOf(topic), store.shards()).at(sinceMs);
     }
     long waitMs =

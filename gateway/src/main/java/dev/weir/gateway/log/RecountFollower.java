@@ -8,6 +8,7 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.LastEpochs;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -179,7 +180,7 @@ final class RecountFollower implements RetryingThread.Work {
    * them.
    */
   private long[] start() {
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       long[] offsets =
           new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs(), resumeMs);
       ResultsCursor done = store.snapshot().recounts();

@@ -4,6 +4,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Collections;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -66,7 +67,7 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
 
   private void watch() throws InterruptedException {
     TopicNames topics = new TopicNames(store.job().namespace());
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       while (true) {
         ResultTopicIds found = ResultTopicIds.of(admin, topics);
         LiveResultFollower old = results;

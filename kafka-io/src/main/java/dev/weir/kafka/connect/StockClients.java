@@ -2,12 +2,22 @@ package dev.weir.kafka.connect;
 
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.KafkaAdminClient;
+import org.apache.kafka.clients.admin.ListTopicsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.AbstractCoordinator;
+import org.apache.kafka.clients.consumer.internals.GroupCoordinatorNode;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.Time;
 
@@ -41,6 +51,58 @@ public final class StockClients {
   public static Metadata metadataOf(KafkaConsumer<?, ?> consumer) {
     try {
       return (Metadata) partOf(consumer, "delegate", "metadata");
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** Moves a group's member on to a coordinator. For the consumer's thread. */
+  public static void coordinateAt(KafkaConsumer<?, ?> member, Node broker) {
+    try {
+      Object membership = partOf(member, "delegate", "coordinator");
+      Field believed = field(AbstractCoordinator.class, "coordinator");
+      var leave =
+          AbstractCoordinator.class.getDeclaredMethod("markCoordinatorUnknown", String.class);
+      leave.setAccessible(true);
+      Node proven = new GroupCoordinatorNode(broker.id(), broker.host(), broker.port());
+      synchronized (membership) {
+        if (!proven.equals(believed.get(membership))) {
+          leave.invoke(membership, "most brokers name another");
+          believed.set(membership, proven);
+        }
+      }
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** Whether an admin client has been told of a cluster of more than one broker. */
+  public static boolean knowsSeveralBrokers(Admin admin) {
+    try {
+      var cluster = (Cluster) partOf(admin, "metadataManager", "cluster");
+      return !cluster.isBootstrapConfigured() && cluster.nodes().size() > 1;
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** The time, or the negative code, by which a request asks for an offset. */
+  public static long timeOf(OffsetSpec spec) {
+    try {
+      var method = KafkaAdminClient.class.getDeclaredMethod("getOffsetFromSpec", OffsetSpec.class);
+      method.setAccessible(true);
+      return (Long) method.invoke(null, spec);
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** An admin client's answer, made of one that was found in another way. */
+  public static ListTopicsResult listingOf(KafkaFuture<Map<String, TopicListing>> topics) {
+    try {
+      var constructor = ListTopicsResult.class.getDeclaredConstructor(KafkaFuture.class);
+      constructor.setAccessible(true);
+      return constructor.newInstance(topics);
     } catch (ReflectiveOperationException e) {
       throw wrongVersion(e);
     }

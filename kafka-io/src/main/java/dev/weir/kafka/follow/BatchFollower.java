@@ -50,7 +50,7 @@ public final class BatchFollower implements AutoCloseable {
    */
   private static final long CHECK_LEADERS_MS = 1000;
 
-  /** How long a first read waits for a second replica to confirm who leads. */
+  /** How long a first read waits for a quorum to confirm who leads. */
   private static final long CONFIRMATION_MS = 3000;
 
   /** How long it waits for other replicas' copies of a damaged batch. Later results wait too. */
@@ -69,9 +69,8 @@ public final class BatchFollower implements AutoCloseable {
   private final PartitionEnd[] ends;
   private final Map<Integer, Damage> damages = new HashMap<>();
 
-  // When each replica was last asked who leads, and when it was asked for its last answer.
-  private final Map<Node, Long> consultedMs = new HashMap<>();
-  private final Map<Node, Long> heardMs = new HashMap<>();
+  private long consultedMs = -CHECK_LEADERS_MS;
+  private long provenMs;
 
   private final Set<Integer> askingLogEnds = new HashSet<>();
   private final Map<Integer, Long> exhaustedMs = new HashMap<>();
@@ -137,7 +136,7 @@ public final class BatchFollower implements AutoCloseable {
     Map<Node, List<Want>> wants = new HashMap<>();
     for (int partition = 0; partition < positions.length; partition++) {
       Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
-      if (leader.isPresent() && wanted.test(partition) && isConfirmed(leader.get(), nowMs)) {
+      if (leader.isPresent() && wanted.test(partition) && isConfirmed(nowMs)) {
         List<Node> sources = sourcesOf(partition, leader.get(), nowMs);
         Want want = batches.want(partition, leader.get());
         sources.forEach(
@@ -150,7 +149,7 @@ public final class BatchFollower implements AutoCloseable {
                 broker, itsWants, WAIT_MS, (want, fetched) -> take(broker, want, fetched, nowMs)));
     if (nowMs - doubtedMs >= CHECK_LEADERS_MS) {
       doubtedMs = nowMs;
-      brokers.refreshFromReplicas();
+      brokers.refresh();
     }
     brokers.poll(timeoutMs);
   }
@@ -213,12 +212,12 @@ public final class BatchFollower implements AutoCloseable {
   }
 
   /**
-   * Whether another replica has confirmed the leader. A new follower may have got all its metadata
-   * from a deposed leader, whose log is out of date.
+   * Whether a quorum has confirmed the leader. A new follower may have got all its metadata from a
+   * deposed leader, whose log is out of date.
    */
-  private boolean isConfirmed(BrokerClient.Leader leader, long nowMs) {
+  private boolean isConfirmed(long nowMs) {
     firstLeaderMs = firstLeaderMs == 0 ? nowMs : firstLeaderMs;
-    return nowMs - firstLeaderMs > CONFIRMATION_MS || confirm(leader, nowMs) > 0;
+    return confirm(nowMs) > 0 || nowMs - firstLeaderMs > CONFIRMATION_MS;
   }
 
   /**
@@ -232,22 +231,27 @@ public final class BatchFollower implements AutoCloseable {
     for (int partition = 0; partition < positions.length; partition++) {
       Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
       int epoch = leader.map(BrokerClient.Leader::epoch).orElse(-1);
-      long vouchedMs = leader.map(its -> confirm(its, nowMs)).orElse(0L);
+      long vouchedMs = leader.map(its -> confirm(nowMs)).orElse(0L);
       oldestMs = Math.min(oldestMs, ends[partition].trueAsOfMs(epoch, vouchedMs));
     }
     return oldestMs;
   }
 
-  /** Asks the other replicas now and then, and says when one last knew of no newer leader. */
-  private long confirm(BrokerClient.Leader leader, long nowMs) {
-    List<Node> others = leader.inSync().stream().filter(n -> !n.equals(leader.node())).toList();
-    for (Node other : others) {
-      if (nowMs - consultedMs.getOrDefault(other, -CHECK_LEADERS_MS) >= CHECK_LEADERS_MS) {
-        consultedMs.put(other, nowMs);
-        brokers.consult(other, () -> heardMs.put(other, nowMs));
-      }
+  /**
+   * Asks a quorum now and then, which moves the client on from a deposed leader. It says when the
+   * last one that answered was asked; 0 if none has.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Without an answer it asks again.
+  private long confirm(long nowMs) {
+    if (brokers.isOnlyBroker()) {
+      return nowMs;
+    } else if (nowMs - consultedMs >= CHECK_LEADERS_MS) {
+      consultedMs = nowMs;
+      brokers
+          .proveLeaders(brokers.partitions().at(0).topic())
+          .thenRun(() -> provenMs = Math.max(provenMs, nowMs));
     }
-    return others.stream().mapToLong(other -> heardMs.getOrDefault(other, 0L)).max().orElse(nowMs);
+    return provenMs;
   }
 
   private void take(Node broker, Want want, Fetched<FetchedBatch> fetched, long askedAtMs) {
@@ -288,7 +292,7 @@ public final class BatchFollower implements AutoCloseable {
   public long exhaustedAsOfMs(int partition) {
     Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
     if (leader.isPresent() && askingLogEnds.add(partition)) {
-      long vouchedMs = confirm(leader.get(), nowMs());
+      long vouchedMs = confirm(nowMs());
       new OffsetRequests(brokers)
           .logEnds(
               leader.get().node(),

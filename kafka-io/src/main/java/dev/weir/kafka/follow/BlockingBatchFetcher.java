@@ -8,11 +8,14 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.Fetcher;
+import dev.weir.kafka.log.TopicLeaders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 
 /** Reads given offsets of a topic, batch by batch, and blocks until it has. For one thread. */
@@ -59,10 +62,13 @@ public final class BlockingBatchFetcher implements AutoCloseable {
     private final int partition;
     private final long to;
     private final BatchReader batches;
-    private final int updatesBefore = brokers.updates();
+
     private boolean wasFruitless;
     private boolean atEnd;
     private long endReachedNs;
+
+    /** Asked for once the read gets no further; null until then. */
+    private CompletableFuture<TopicLeaders> proof;
 
     Read(int partition, long from, long to, Consumer<FetchedBatch> each) {
       this.partition = partition;
@@ -104,8 +110,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
         batches.ask(leader.get().node(), List.of(want.upTo(bytes)), 0, this::take);
       }
       brokers.poll(50);
-      // Only metadata that was fetched during this read can show that the partition does not exist.
-      if (leader.isEmpty() && brokers.updates() > updatesBefore && isGone()) {
+      if (leader.isEmpty() && isGone()) {
         throw new OffsetOutOfRangeException("The topic no longer has " + batches.where(partition));
       }
     }
@@ -113,7 +118,19 @@ public final class BlockingBatchFetcher implements AutoCloseable {
     /** A topic that was created again may have fewer partitions. */
     private boolean isGone() {
       int partitions = brokers.partitionCount();
-      return partitions > 0 && partition >= partitions;
+      return partitions > 0
+          && partition >= partitions
+          && provenEpoch().filter(epoch -> epoch < 0).isPresent();
+    }
+
+    /** The partition's leader epoch by a quorum, which also moves the client on to that leader. */
+    private Optional<Integer> provenEpoch() {
+      TopicPartition named = brokers.partitions().at(partition);
+      if (proof == null || proof.isCompletedExceptionally()) {
+        proof = brokers.proveLeaders(named.topic());
+        return Optional.empty();
+      }
+      return Optional.ofNullable(proof.getNow(null)).map(its -> its.epochOf(named.partition()));
     }
 
     private void take(Want want, Fetched<FetchedBatch> fetched) {
@@ -121,7 +138,11 @@ public final class BlockingBatchFetcher implements AutoCloseable {
       hasBeenAnswered |= isRead;
       wasFruitless = fetched.batches().isEmpty();
       batches.handOver(partition, fetched, to);
-      noteEnd(isRead && wasFruitless && fetched.visibleEnd() <= want.offset());
+      noteEnd(
+          isRead
+              && wasFruitless
+              && fetched.visibleEnd() <= want.offset()
+              && provenEpoch().filter(epoch -> epoch <= want.leaderEpoch()).isPresent());
     }
 
     /** A log that was cut back or created again may end before the offsets that are wanted do. */

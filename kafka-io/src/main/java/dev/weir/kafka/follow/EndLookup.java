@@ -2,6 +2,7 @@ package dev.weir.kafka.follow;
 
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.LeaderCheck;
 import dev.weir.kafka.log.OffsetRequests;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 
-/** Asks a partition's leader for its end, and looks out for a new leader while it waits. */
+/** Asks a partition's proven leader for its end, and looks out for a new leader while it waits. */
 final class EndLookup {
 
   private final BrokerClient brokers;
@@ -34,13 +35,14 @@ final class EndLookup {
         leader -> {
           brokers.doubt(leader.node());
           if (asked.add(leader.node())) {
-            offsets.ends(
-                leader.node(),
-                List.of(new Question(partition, leader.epoch(), 0)),
+            var questions = List.of(new Question(partition, leader.epoch(), 0));
+            Consumer<Map<Integer, Long>> hear =
                 found -> {
                   asked.remove(leader.node());
                   ends.putAll(found);
-                });
+                };
+            offsets.ends(
+                leader.node(), questions, new LeaderCheck(brokers).screening(questions, hear));
           }
         };
     new Patience(patience)

@@ -7,6 +7,7 @@ import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.SharedClients;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -160,7 +161,7 @@ public final class TopicFollower {
                 "max.poll.records",
                 lane.recordsPerPoll));
     reader = TopicReader.lasting(kafka, consumer);
-    admin = kafka.admin();
+    admin = ProvenAdmin.of(kafka);
     new DaemonThreads("weir-follow-" + lane.name().toLowerCase(Locale.ROOT)).execute(this::run);
   }
 

@@ -116,6 +116,7 @@ public final class BrokerClient implements AutoCloseable {
   private final List<ByteBuffer> received = new ArrayList<>();
   private final Set<Node> askedInDoubt = new HashSet<>();
   private final List<BooleanSupplier> deferred = new ArrayList<>();
+  private final ArrayDeque<Runnable> sequels = new ArrayDeque<>();
   private Arriving handled;
   private FetchPriority priority = FetchPriority.LIVE;
   private long doubtedMs;
@@ -211,6 +212,9 @@ public final class BrokerClient implements AutoCloseable {
     if (leader.isEmpty()
         && (partitions.topics().contains(partition.topic()) || topics.add(partition.topic()))) {
       refresh();
+      if (allBrokers().size() > 1 && !metadata.fetch().isBootstrapConfigured()) {
+        doubt(Node.noNode()); // A refresh may keep asking a broker that has not heard of it.
+      }
     }
     return leader;
   }
@@ -266,13 +270,18 @@ public final class BrokerClient implements AutoCloseable {
     return metadata.fetch().nodes();
   }
 
+  /** Whether it has been told of a cluster of one broker, so that there is no other to ask. */
+  public boolean isOnlyBroker() {
+    return allBrokers().size() == 1 && !metadata.fetch().isBootstrapConfigured();
+  }
+
   /** Whether so many requests wait for a broker that one more would only add to the pile. */
   boolean isBackedUp(Node broker) {
     return waiting.containsKey(broker) && waiting.get(broker).size() >= LONG_QUEUE;
   }
 
   /** Asks a {@link TopicQuorum}, and leaves any leader that it shows to have been replaced. */
-  CompletableFuture<TopicLeaders> proveLeaders(String topic) {
+  public CompletableFuture<TopicLeaders> proveLeaders(String topic) {
     return TopicQuorum.ask(this, topic)
         .thenApply(
             proven -> {
@@ -317,10 +326,6 @@ public final class BrokerClient implements AutoCloseable {
    * Starts a metadata refresh, for when a leader may not know that it has been replaced. Kafka's
    * client asks over an idle connection if it has one, so this keeps one open to every replica.
    */
-  public void refreshFromReplicas() {
-    refreshFromReplicasOf(partitions.topics());
-  }
-
   public void refreshFromReplicasOf(List<String> names) {
     replicasOf(names).forEach(replica -> client.ready(replica, time.milliseconds()));
     refresh();
@@ -338,23 +343,6 @@ public final class BrokerClient implements AutoCloseable {
         .distinct()
         .filter(replica -> !replica.isEmpty())
         .toList();
-  }
-
-  /** Asks one broker who leads, and forgets any leader that it knows to have been replaced. */
-  public void consult(Node broker, Runnable onAnswer) {
-    send(
-        broker,
-        new MetadataRequest.Builder(partitions.topics(), false),
-        MetadataResponse.class,
-        response ->
-            response.ifPresent(
-                answer -> {
-                  answer
-                      .topicMetadata()
-                      .forEach(its -> its.partitionMetadata().forEach(this::heed));
-                  leaders.clear();
-                  onAnswer.run();
-                }));
   }
 
   /**
@@ -398,11 +386,6 @@ public final class BrokerClient implements AutoCloseable {
             told ->
                 told.leaderEpoch.orElse(-1)
                     > metadata.lastSeenLeaderEpoch(told.topicPartition).orElse(-1));
-  }
-
-  private void heed(MetadataResponse.PartitionMetadata told) {
-    told.leaderEpoch.ifPresent(
-        epoch -> metadata.updateLastSeenEpochIfNewer(told.topicPartition, epoch));
   }
 
   /**
@@ -458,6 +441,9 @@ public final class BrokerClient implements AutoCloseable {
       }
     }
     handled = null;
+    while (!sequels.isEmpty()) {
+      sequels.remove().run();
+    }
     selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
     closeSilentConnections(nowMs);
@@ -471,6 +457,13 @@ public final class BrokerClient implements AutoCloseable {
     return handled == null
         ? new FetchTiming(bytes, 0, 0, throttleMs)
         : new FetchTiming(bytes, handled.waitMs, handled.transferMs, throttleMs);
+  }
+
+  /**
+   * Calls a handler once those of this poll's responses are done, so that what it throws is seen.
+   */
+  void handleInThisPoll(Runnable handler) {
+    sequels.add(handler);
   }
 
   /** Tries to send something now, and at each poll until it says that it has. */

@@ -36,7 +36,7 @@ final class LossConfirmations {
         (number, fetched) -> {
           boolean isLoss =
               fetched.outcome() == Outcome.OUT_OF_RANGE || fetched.outcome() == Outcome.DIVERGED;
-          if (!isLoss || brokers.allBrokers().size() < 2) {
+          if (!isLoss || brokers.isOnlyBroker()) {
             return fetched;
           }
           TopicPartition partition = brokers.partitions().at(number);

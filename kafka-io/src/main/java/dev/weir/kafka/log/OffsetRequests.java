@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -83,14 +85,20 @@ public final class OffsetRequests {
     offsetsAt(ListOffsetsRequest.EARLIEST_TIMESTAMP, broker, questions, handler);
   }
 
-  /** The offset that each question's time stands for, as an admin client would give it. */
+  /**
+   * The offset that each question's time stands for, as an admin client would give it.
+   *
+   * @param onError first hears of each partition that was answered with an error
+   */
   public void offsets(
       Node broker,
       List<Question> questions,
+      BiConsumer<Integer, ApiException> onError,
       Consumer<Map<Integer, ListOffsetsResultInfo>> handler) {
     list(
         broker,
         questions,
+        onError,
         found ->
             handler.accept(
                 found.keySet().stream().collect(toMap(p -> p, p -> infoOf(found.get(p))))));
@@ -246,6 +254,14 @@ public final class OffsetRequests {
       Node broker,
       List<Question> questions,
       Consumer<Map<Integer, ListOffsetsPartitionResponse>> handler) {
+    list(broker, questions, (partition, error) -> {}, handler);
+  }
+
+  private void list(
+      Node broker,
+      List<Question> questions,
+      BiConsumer<Integer, ApiException> onError,
+      Consumer<Map<Integer, ListOffsetsPartitionResponse>> handler) {
     List<ListOffsetsTopic> topics = new ArrayList<>();
     partitions
         .byTopic(
@@ -266,9 +282,11 @@ public final class OffsetRequests {
           Map<Integer, ListOffsetsPartitionResponse> offsets = new HashMap<>();
           for (var answered : response.map(ListOffsetsResponse::topics).orElse(List.of())) {
             for (var part : answered.partitions()) {
+              int number = partitions.numberOf(answered.name(), part.partitionIndex());
               if (part.errorCode() == Errors.NONE.code()) {
-                offsets.put(partitions.numberOf(answered.name(), part.partitionIndex()), part);
+                offsets.put(number, part);
               } else {
+                onError.accept(number, Errors.forCode(part.errorCode()).exception());
                 brokers.refresh();
               }
             }

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -42,6 +43,10 @@ final class RecreationAwareMetadata extends Metadata {
   @Override
   public synchronized void update(
       int requestVersion, MetadataResponse response, boolean isPartial, long nowMs) {
+    if (response.topicMetadata().stream().anyMatch(this::lacksPartitions)) {
+      failedUpdate(nowMs);
+      return;
+    }
     for (MetadataResponse.TopicMetadata topic : response.topicMetadata()) {
       Uuid id = topic.topicId();
       Uuid before = Uuid.ZERO_UUID.equals(id) ? null : ids.put(topic.topic(), id);
@@ -54,6 +59,13 @@ final class RecreationAwareMetadata extends Metadata {
       replaced.clear();
     }
     super.update(requestVersion, response, isPartial, nowMs);
+  }
+
+  /** Partitions only grow, so such an answer is that of a broker which is out of date. */
+  private boolean lacksPartitions(MetadataResponse.TopicMetadata told) {
+    return told.error() == Errors.NONE
+        && told.topicId().equals(ids.get(told.topic()))
+        && told.partitionMetadata().size() < fetch().partitionsForTopic(told.topic()).size();
   }
 
   /** An update drops everything that is known of a topic that is not retained. */

@@ -4,10 +4,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.Metadata.LeaderIdAndEpoch;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.TopicMetadata;
 
 /**
@@ -18,9 +26,13 @@ import org.apache.kafka.common.requests.MetadataResponse.TopicMetadata;
  */
 public record TopicLeaders(String topic, String topicId, Map<Integer, Term> terms) {
   /** A leader epoch, in which the partition may have no leader. */
-  public record Term(int epoch, Optional<Node> leader) {
+  public record Term(int epoch, TopicPartitionInfo placement) {
+    public Optional<Node> leader() {
+      return Optional.ofNullable(placement.leader());
+    }
+
     private Term orLater(Term other) {
-      return other.epoch > epoch || (other.epoch == epoch && other.leader.isPresent())
+      return other.epoch > epoch || (other.epoch == epoch && other.leader().isPresent())
           ? other
           : this;
     }
@@ -30,8 +42,14 @@ public record TopicLeaders(String topic, String topicId, Map<Integer, Term> term
   public static TopicLeaders of(TopicMetadata told, Map<Integer, Node> brokers) {
     Map<Integer, Term> terms = new HashMap<>();
     for (var each : told.partitionMetadata()) {
-      terms.put(
-          each.partition(), new Term(each.leaderEpoch.orElse(-1), each.leaderId.map(brokers::get)));
+      var nodes = MetadataResponse.toPartitionInfo(each, brokers);
+      var placement =
+          new TopicPartitionInfo(
+              each.partition(),
+              nodes.leader(),
+              List.of(nodes.replicas()),
+              List.of(nodes.inSyncReplicas()));
+      terms.put(each.partition(), new Term(each.leaderEpoch.orElse(-1), placement));
     }
     return new TopicLeaders(told.topic(), terms.isEmpty() ? "" : told.topicId().toString(), terms);
   }
@@ -48,6 +66,22 @@ public record TopicLeaders(String topic, String topicId, Map<Integer, Term> term
   /** -1 if there is no such partition. */
   public int epochOf(int partition) {
     return terms.containsKey(partition) ? terms.get(partition).epoch() : -1;
+  }
+
+  /** These, or else Kafka's exception for a topic that does not exist. */
+  public TopicLeaders requireTopic() {
+    if (terms.isEmpty()) {
+      throw new UnknownTopicOrPartitionException("There is no topic " + topic);
+    }
+    return this;
+  }
+
+  /** As an admin client would give it. */
+  public TopicDescription description() {
+    var placements =
+        new TreeMap<>(requireTopic().terms).values().stream().map(Term::placement).toList();
+    return new TopicDescription(
+        topic, Topic.isInternal(topic), placements, Set.of(), Uuid.fromString(topicId));
   }
 
   /** The partitions that have a leader. */

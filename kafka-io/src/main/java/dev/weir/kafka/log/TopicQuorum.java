@@ -1,129 +1,145 @@
 package dev.weir.kafka.log;
 
+import dev.weir.kafka.log.BrokerQuorum.Heard;
+import dev.weir.kafka.log.BrokerQuorum.Testimony;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
- * Proves a topic's partitions and leaders, in one round of questions. A broker that is split from
- * the others goes on giving its old ones with no error, so none is believed alone. A majority of a
- * few brokers must answer, and the newest that any of them says holds. Silence counts for nothing,
- * and a minority that is frozen delays nothing.
- *
- * <p>It runs on the thread of its {@link BrokerClient}.
+ * What a {@link BrokerQuorum} can prove about topics. Each answer was true at some time after the
+ * call, and fails with a {@link TimeoutException} if too few brokers answer. For the thread of the
+ * {@link BrokerClient}.
  */
 public final class TopicQuorum {
-  /** So many brokers are asked at most, to keep few connections. Each process has its own. */
-  private static final int PANEL = 5;
+  private TopicQuorum() {}
 
-  private static final int FIRST_ON_PANEL = ThreadLocalRandom.current().nextInt(1 << 20);
+  /** A topic's partitions and leaders. The newest that any of the majority says holds. */
+  public static CompletableFuture<TopicLeaders> ask(BrokerClient brokers, String topic) {
+    var request = new MetadataRequest.Builder(List.of(topic), false);
+    return BrokerQuorum.ask(
+        brokers,
+        broker -> describe(brokers, broker, request, TopicQuorum::leadersIn),
+        TopicQuorum::newest);
+  }
 
-  private record Account(TopicLeaders leaders, List<Node> panel) {}
-
-  private final BrokerClient brokers;
-  private final String topic;
-  private final CompletableFuture<TopicLeaders> answer = new CompletableFuture<>();
-  private final Set<Node> asked = new HashSet<>();
-  private final Map<Node, Account> accounts = new HashMap<>();
-  private int awaited;
-
-  private TopicQuorum(BrokerClient brokers, String topic) {
-    this.brokers = brokers;
-    this.topic = topic;
+  /** Every topic that this client may see. */
+  public static CompletableFuture<Collection<TopicListing>> list(BrokerClient brokers) {
+    return BrokerQuorum.ask(
+        brokers,
+        broker ->
+            describe(brokers, broker, MetadataRequest.Builder.allTopics(), TopicQuorum::topicsIn),
+        TopicQuorum::listedByMost);
   }
 
   /**
-   * The topic as it was at some time after this call. It fails with a {@link TimeoutException} if
-   * too few brokers answer.
+   * A group's coordinator: the leader of its partition in a topic that clients may not describe.
    */
-  public static CompletableFuture<TopicLeaders> ask(BrokerClient brokers, String topic) {
-    var round = new TopicQuorum(brokers, topic);
-    panelOf(brokers.allBrokers()).forEach(round::consult);
-    round.failIfOver();
-    return round.answer;
+  public static CompletableFuture<Node> coordinatorOf(BrokerClient brokers, String group) {
+    return BrokerQuorum.<Node, Node>ask(
+        brokers,
+        broker -> findCoordinator(brokers, broker, group),
+        heard -> heard.accounts().filter(named -> heard.mostSay(named::equals)).findAny());
   }
 
-  /** What to say when no majority has answered. */
-  public static TimeoutException unanswered(String topic) {
-    return new TimeoutException("Too few brokers answer to be sure who leads " + topic);
+  private static <A> CompletableFuture<Optional<Testimony<A>>> describe(
+      BrokerClient brokers,
+      Node broker,
+      MetadataRequest.Builder request,
+      Function<MetadataResponse, Optional<A>> reading) {
+    var response = new CompletableFuture<Optional<MetadataResponse>>();
+    brokers.send(broker, request, MetadataResponse.class, response::complete);
+    // One that is starting knows no brokers, and no topics either.
+    return response.thenApply(
+        answer ->
+            answer
+                .filter(told -> !told.brokers().isEmpty())
+                .flatMap(
+                    told -> reading.apply(told).map(its -> new Testimony<>(its, told.brokers()))));
   }
 
-  private static List<Node> panelOf(Collection<Node> all) {
-    List<Node> sorted = all.stream().sorted(Comparator.comparingInt(Node::id)).toList();
-    return IntStream.range(0, Math.min(PANEL, sorted.size()))
-        .mapToObj(seat -> sorted.get((FIRST_ON_PANEL + seat) % sorted.size()))
-        .toList();
-  }
-
-  private void consult(Node broker) {
-    if (!brokers.isBackedUp(broker) && asked.add(broker)) {
-      awaited++;
-      brokers.send(
-          broker,
-          new MetadataRequest.Builder(List.of(topic), false),
-          MetadataResponse.class,
-          response -> {
-            awaited--;
-            // One that is starting knows no brokers, and no topics either.
-            response
-                .filter(told -> !answer.isDone() && !told.brokers().isEmpty())
-                .ifPresent(told -> hear(broker, told));
-            failIfOver();
-          });
-    }
-  }
-
-  private void hear(Node broker, MetadataResponse response) {
-    List<Node> panel = panelOf(response.brokers());
+  private static Optional<TopicLeaders> leadersIn(MetadataResponse response) {
     for (var told : response.topicMetadata()) {
       switch (told.error()) {
-        case NONE, UNKNOWN_TOPIC_OR_PARTITION ->
-            accounts.put(broker, new Account(TopicLeaders.of(told, response.brokersById()), panel));
+        case NONE, UNKNOWN_TOPIC_OR_PARTITION -> {
+          return Optional.of(TopicLeaders.of(told, response.brokersById()));
+        }
         case TOPIC_AUTHORIZATION_FAILED ->
-            answer.completeExceptionally(new TopicAuthorizationException(Set.of(topic)));
+            throw new TopicAuthorizationException(Set.of(told.topic()));
         default -> {
           if (!(told.error().exception() instanceof RetriableException)) {
-            answer.completeExceptionally(told.error().exception());
+            throw told.error().exception();
           }
         }
       }
     }
-    accounts.values().forEach(this::completeIfSeconded);
-    if (!answer.isDone()) {
-      panel.forEach(this::consult);
-    }
+    return Optional.empty();
   }
 
   /** Nothing says which of two topic ids is the newer, so the majority must agree on that. */
-  private void completeIfSeconded(Account account) {
-    Map<Node, Account> agreeing = new HashMap<>(accounts);
-    String id = account.leaders().topicId();
-    agreeing.values().removeIf(other -> !other.leaders().topicId().equals(id));
-    if (2 * account.panel().stream().filter(agreeing::containsKey).count()
-        > account.panel().size()) {
-      answer.complete(
-          agreeing.values().stream()
-              .map(Account::leaders)
-              .reduce(account.leaders(), TopicLeaders::updatedBy));
-    }
+  private static Optional<TopicLeaders> newest(Heard<TopicLeaders> heard) {
+    return heard
+        .accounts()
+        .filter(account -> heard.mostSay(other -> other.topicId().equals(account.topicId())))
+        .reduce(TopicLeaders::updatedBy);
   }
 
-  private void failIfOver() {
-    if (awaited == 0 && !answer.isDone()) {
-      answer.completeExceptionally(unanswered(topic));
+  private static Optional<Map<String, TopicListing>> topicsIn(MetadataResponse response) {
+    Map<String, TopicListing> topics = new HashMap<>();
+    for (var told : response.topicMetadata()) {
+      topics.put(told.topic(), new TopicListing(told.topic(), told.topicId(), told.isInternal()));
     }
+    return Optional.of(topics);
+  }
+
+  private static Optional<Collection<TopicListing>> listedByMost(
+      Heard<Map<String, TopicListing>> heard) {
+    Map<String, TopicListing> topics = new HashMap<>();
+    heard.accounts().forEach(topics::putAll);
+    topics.keySet().removeIf(name -> heard.mostSay(listed -> !listed.containsKey(name)));
+    boolean isSettled =
+        heard.mostSay(any -> true)
+            && topics.keySet().stream()
+                .allMatch(name -> heard.mostSay(listed -> listed.containsKey(name)));
+    return isSettled ? Optional.of(topics.values()) : Optional.empty();
+  }
+
+  /**
+   * A broker answers in order, so it has named the coordinator by the time it lists the brokers.
+   */
+  private static CompletableFuture<Optional<Testimony<Node>>> findCoordinator(
+      BrokerClient brokers, Node broker, String group) {
+    var question = new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group));
+    List<Integer> named = new ArrayList<>();
+    brokers.send(
+        broker,
+        new FindCoordinatorRequest.Builder(question),
+        FindCoordinatorResponse.class,
+        answer ->
+            answer.stream()
+                .flatMap(told -> told.coordinators().stream())
+                .filter(told -> told.errorCode() == 0)
+                .forEach(told -> named.add(told.nodeId())));
+    return describe(
+        brokers,
+        broker,
+        new MetadataRequest.Builder(List.of(), false),
+        told -> named.stream().findAny().map(told.brokersById()::get));
   }
 }

@@ -24,14 +24,24 @@ public final class WindowStartLocator {
 
   private final OffsetRequests offsets;
   private final Fetcher fetcher;
+  private final LeaderCheck leaders;
 
   public WindowStartLocator(BrokerClient brokers, Fetcher fetcher) {
     offsets = new OffsetRequests(brokers);
     this.fetcher = fetcher;
+    leaders = new LeaderCheck(brokers);
   }
 
-  /** As {@link OffsetRequests#locate}, but a place may be some way before the window. */
+  /**
+   * As {@link OffsetRequests#locate}, but a place may be some way before the window. A deposed
+   * leader's is left out, since a reader would take its old end for a loss.
+   */
   public void locate(
+      Node broker, List<Question> questions, long nowMs, Consumer<Map<Integer, Place>> handler) {
+    search(broker, questions, nowMs, leaders.screening(questions, handler));
+  }
+
+  private void search(
       Node broker, List<Question> questions, long nowMs, Consumer<Map<Integer, Place>> handler) {
     offsets.tryToLocate(
         broker,

@@ -15,20 +15,23 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
  * Asks a topic's proven leaders for offsets, in their epochs. An end is then at least what the log
  * had when the last successful {@link #prove} was called. Each partition is answered by itself, so
- * a leader that is down holds up no other, and an answer fails after a second. For any thread.
+ * a leader that is down holds up no other. For any thread.
  */
 public final class LeaderOffsetsProbe implements AutoCloseable {
-  private static final Duration ANSWER_TIME = Duration.ofSeconds(1);
+
   private static final long RETRY_MS = 50;
 
   /** A search by time may go to disk, so no other question waits behind one. */
@@ -36,17 +39,27 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
 
   private interface Request<T> {
     void send(
-        BrokerClient brokers, Node leader, List<Question> asked, Consumer<Map<Integer, T>> handler);
+        BrokerClient brokers,
+        Node leader,
+        List<Question> asked,
+        BiConsumer<Integer, ApiException> onError,
+        Consumer<Map<Integer, T>> handler);
   }
 
-  private final ProbeClient client;
   private final TopicLeadersProbe quorum;
   private final String topic;
   private final AtomicReference<TopicLeaders> latest;
+  private final Duration answerTime;
 
+  /** One whose answers fail after a second. */
   public LeaderOffsetsProbe(KafkaSettings kafka, String topic) {
-    client = new ProbeClient(kafka);
-    quorum = new TopicLeadersProbe(kafka);
+    this(new TopicLeadersProbe(kafka), topic, Duration.ofSeconds(1));
+  }
+
+  /** It holds nothing but the quorum, so closing either is enough. */
+  LeaderOffsetsProbe(TopicLeadersProbe quorum, String topic, Duration answerTime) {
+    this.answerTime = answerTime;
+    this.quorum = quorum;
     this.topic = topic;
     latest = new AtomicReference<>(new TopicLeaders(topic, "", Map.of()));
   }
@@ -60,36 +73,29 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
   public CompletableFuture<TopicLeaders> prove(Duration patience) {
     return quorum
         .ask(topic, patience)
-        .thenApply(
-            found -> {
-              if (found.partitions() == 0) {
-                throw new UnknownTopicOrPartitionException("There is no topic " + topic);
-              }
-              return latest.accumulateAndGet(found, TopicLeaders::updatedBy);
-            });
+        .thenApply(found -> latest.accumulateAndGet(found.requireTopic(), TopicLeaders::updatedBy));
   }
 
   public Map<Integer, CompletableFuture<ListOffsetsResultInfo>> ends(
       Collection<Integer> partitions, IsolationLevel level) {
-    return list(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, level, 0);
+    return list(partitions, ListOffsetsRequest.LATEST_TIMESTAMP, level);
   }
 
   public Map<Integer, CompletableFuture<ListOffsetsResultInfo>> starts(
       Collection<Integer> partitions) {
-    return list(
-        partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED, 0);
+    return list(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
   }
 
   /** The first committed record that is stamped at or after a time, or else the offset -1. */
   public Map<Integer, CompletableFuture<ListOffsetsResultInfo>> firstFrom(
       Collection<Integer> partitions, long timeMs) {
-    return list(partitions, timeMs, IsolationLevel.READ_COMMITTED, SEARCH_CONNECTION);
+    return list(partitions, timeMs, IsolationLevel.READ_COMMITTED);
   }
 
   /** The offset after the leader's last record of an epoch, or of any before that. */
   public CompletableFuture<Long> endOfEpoch(int partition, int epoch) {
     Request<Long> request =
-        (brokers, leader, asked, handler) ->
+        (brokers, leader, asked, onError, handler) ->
             new OffsetRequests(brokers, topic)
                 .epochEnds(
                     leader,
@@ -102,16 +108,18 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
     return ask(List.of(partition), 0, request).get(partition);
   }
 
-  private Map<Integer, CompletableFuture<ListOffsetsResultInfo>> list(
-      Collection<Integer> partitions, long timeMs, IsolationLevel level, int connection) {
+  /** The time may also be one of the negative codes of {@link ListOffsetsRequest}. */
+  Map<Integer, CompletableFuture<ListOffsetsResultInfo>> list(
+      Collection<Integer> partitions, long timeMs, IsolationLevel level) {
+    int connection = timeMs < 0 ? 0 : SEARCH_CONNECTION;
     return ask(
         partitions,
         timeMs,
-        (brokers, leader, asked, handler) ->
+        (brokers, leader, asked, onError, handler) ->
             (level == IsolationLevel.READ_COMMITTED
                     ? new OffsetRequests(brokers, topic)
                     : OffsetRequests.ofUncommitted(brokers, topic))
-                .offsets(BrokerClient.connection(leader, connection), asked, handler));
+                .offsets(BrokerClient.connection(leader, connection), asked, onError, handler));
   }
 
   private <T> Map<Integer, CompletableFuture<T>> ask(
@@ -120,7 +128,7 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
     for (int partition : partitions) {
       answers.put(
           partition,
-          new CompletableFuture<T>().orTimeout(ANSWER_TIME.toNanos(), TimeUnit.NANOSECONDS));
+          new CompletableFuture<T>().orTimeout(answerTime.toNanos(), TimeUnit.NANOSECONDS));
     }
     new Lookup<>(timeMs, request, Map.copyOf(answers)).attempt(List.copyOf(partitions));
     return answers;
@@ -151,9 +159,19 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
       }
       byLeader.forEach(
           (leader, asked) ->
-              client.execute(
-                  brokers -> request.send(brokers, leader, asked, found -> hear(asked, found))));
+              quorum
+                  .client()
+                  .execute(
+                      brokers ->
+                          request.send(
+                              brokers, leader, asked, this::refuse, found -> hear(asked, found))));
       retry(leaderless);
+    }
+
+    private void refuse(int partition, ApiException error) {
+      if (!(error instanceof RetriableException) || error instanceof CorruptRecordException) {
+        answers.get(partition).completeExceptionally(error);
+      }
     }
 
     private void hear(List<Question> asked, Map<Integer, T> found) {
@@ -165,10 +183,19 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
       return partitions.stream().filter(partition -> !answers.get(partition).isDone()).toList();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // With no proof, the answers run out of time.
+    @SuppressWarnings("FutureReturnValueIgnored") // Every outcome goes to the answers.
     private void retry(List<Integer> partitions) {
       if (!partitions.isEmpty()) {
-        prove(ANSWER_TIME).thenRunAsync(() -> attempt(partitions), ProbeClient.after(RETRY_MS));
+        prove(answerTime)
+            .whenCompleteAsync(
+                (leaders, failure) -> {
+                  if (failure == null) {
+                    attempt(partitions);
+                  } else {
+                    partitions.forEach(each -> answers.get(each).completeExceptionally(failure));
+                  }
+                },
+                ProbeClient.after(RETRY_MS));
       }
     }
   }
@@ -176,6 +203,5 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
   @Override
   public void close() {
     quorum.close();
-    client.close();
   }
 }

@@ -8,6 +8,8 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.OffsetRequests;
+import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.log.TopicQuorum;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,8 +34,9 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * that of an idle partition of the input, for a whole topic:
  *
  * <ol>
- *   <li>All the witnesses of a {@link TopicView} give that view, when asked after the look began.
- *       So no other broker led any partition by then.
+ *   <li>All the witnesses of a {@link TopicView} give that view, when asked after the look began. A
+ *       {@link TopicQuorum} knows of nothing newer, as it would after an unclean election. So no
+ *       other broker led any partition by then.
  *   <li>Each leader says, in that leader epoch, where its log ends, unreplicated records included.
  *   <li>Its high watermark reaches that end, which it does not while a follower lags.
  * </ol>
@@ -86,6 +89,11 @@ public class TopicEndsProbe implements AutoCloseable {
     private final Map<Node, TopicView> views = new HashMap<>();
     private Reading reading;
 
+    /** The latest word of a quorum; null until it has one. */
+    private TopicLeaders proven;
+
+    private boolean isProving;
+
     Look(BrokerClient brokers, long untilNs, CompletableFuture<TopicEnds> answer) {
       this.brokers = brokers;
       this.untilNs = untilNs;
@@ -100,6 +108,7 @@ public class TopicEndsProbe implements AutoCloseable {
         return;
       }
       lastWitnesses.forEach(this::describe);
+      prove();
       views.values().forEach(view -> view.witnesses().forEach(this::describe));
       if (!isFirst || lastWitnesses.isEmpty()) {
         brokers.anyBroker().ifPresent(this::describe);
@@ -109,6 +118,22 @@ public class TopicEndsProbe implements AutoCloseable {
       }
       CompletableFuture.delayedExecutor(RETRY_MS, MILLISECONDS, Runnable::run)
           .execute(() -> retry(this));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Without an answer it asks again.
+    private void prove() {
+      if (!isProving) {
+        isProving = true;
+        TopicQuorum.ask(brokers, topic)
+            .whenComplete(
+                (leaders, failure) -> {
+                  isProving = false;
+                  if (failure == null) {
+                    proven = leaders;
+                    Map.copyOf(views).forEach(this::hear);
+                  }
+                });
+      }
     }
 
     private void describe(Node broker) {
@@ -150,6 +175,9 @@ public class TopicEndsProbe implements AutoCloseable {
         return;
       }
       lastWitnesses = view.witnesses();
+      if (proven == null || view.isOlderThan(proven)) {
+        return;
+      }
       if (view.partitions() == 0) {
         answer.completeExceptionally(
             new UnknownTopicOrPartitionException("There is no topic " + topic));

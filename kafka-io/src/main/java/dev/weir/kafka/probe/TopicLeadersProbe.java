@@ -2,12 +2,17 @@ package dev.weir.kafka.probe;
 
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.log.TopicQuorum;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.TopicListing;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 
 /** Asks a {@link TopicQuorum} for a topic's partitions and leaders. For any thread. */
@@ -26,6 +31,10 @@ public final class TopicLeadersProbe implements AutoCloseable {
     client = new ProbeClient(kafka);
   }
 
+  ProbeClient client() {
+    return client;
+  }
+
   /** Asks once, and waits. */
   public static TopicLeaders await(KafkaSettings kafka, String topic) {
     try (var probe = new TopicLeadersProbe(kafka)) {
@@ -38,24 +47,45 @@ public final class TopicLeadersProbe implements AutoCloseable {
    * {@code TimeoutException} if nothing is proven in time.
    */
   public CompletableFuture<TopicLeaders> ask(String topic, Duration patience) {
-    var answer = new CompletableFuture<TopicLeaders>();
-    attempt(topic, answer);
+    return persist(brokers -> TopicQuorum.ask(brokers, topic), patience, "who leads " + topic);
+  }
+
+  /** The same for the list of topics. */
+  CompletableFuture<Collection<TopicListing>> list(Duration patience) {
+    return persist(TopicQuorum::list, patience, "which topics there are");
+  }
+
+  /** The same for a group's coordinator. */
+  CompletableFuture<Node> coordinatorOf(String group, Duration patience) {
+    return persist(
+        brokers -> TopicQuorum.coordinatorOf(brokers, group), patience, "who coordinates " + group);
+  }
+
+  private <T> CompletableFuture<T> persist(
+      Function<BrokerClient, CompletableFuture<T>> round, Duration patience, String subject) {
+    var answer = new CompletableFuture<T>();
+    attempt(round, answer);
     return answer
         .orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS)
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
-                    failure instanceof TimeoutException ? TopicQuorum.unanswered(topic) : failure));
+                    failure instanceof TimeoutException
+                        ? new org.apache.kafka.common.errors.TimeoutException(
+                            "Too few brokers answer to be sure " + subject)
+                        : failure));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome goes to the answer.
-  private void attempt(String topic, CompletableFuture<TopicLeaders> answer) {
+  private <T> void attempt(
+      Function<BrokerClient, CompletableFuture<T>> round, CompletableFuture<T> answer) {
     if (answer.isDone()) {
       return;
     }
     client.execute(
         brokers ->
-            TopicQuorum.ask(brokers, topic)
+            round
+                .apply(brokers)
                 .handle(
                     (leaders, failure) ->
                         failure == null
@@ -63,7 +93,7 @@ public final class TopicLeadersProbe implements AutoCloseable {
                             : !(failure instanceof RetriableException)
                                 && answer.completeExceptionally(failure))
                 .completeOnTimeout(false, ROUND_MS, TimeUnit.MILLISECONDS)
-                .thenRunAsync(() -> attempt(topic, answer), ProbeClient.after(RETRY_MS)));
+                .thenRunAsync(() -> attempt(round, answer), ProbeClient.after(RETRY_MS)));
   }
 
   @Override

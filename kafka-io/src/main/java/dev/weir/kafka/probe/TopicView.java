@@ -1,6 +1,7 @@
 package dev.weir.kafka.probe;
 
 import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.kafka.log.TopicLeaders;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,6 +21,14 @@ import org.apache.kafka.common.requests.MetadataResponse.TopicMetadata;
  */
 record TopicView(
     String topicId, int partitions, Map<Node, Set<Question>> led, Set<Node> witnesses) {
+
+  boolean isOlderThan(TopicLeaders proven) {
+    return partitions < proven.partitions()
+        || (partitions > 0 && !topicId.equals(proven.topicId()))
+        || led.values().stream()
+            .flatMap(Set::stream)
+            .anyMatch(its -> its.leaderEpoch() < proven.epochOf(its.partition()));
+  }
 
   static TopicView of(TopicMetadata topic, Map<Integer, Node> brokers) {
     Map<Node, Set<Question>> led = new HashMap<>();

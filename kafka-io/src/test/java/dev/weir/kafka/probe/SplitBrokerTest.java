@@ -6,22 +6,37 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.follow.BatchFollower;
+import dev.weir.kafka.follow.BlockingBatchFetcher;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.Fetcher;
+import dev.weir.kafka.log.WindowStartLocator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -116,10 +131,146 @@ class SplitBrokerTest extends ThreeStubBrokers {
   @Test
   void anOffsetThatADeposedLeaderLacksIsNotLost() {
     try (var client = new BrokerClient(kafka, TOPIC)) {
-      assertThat(fetch(client, 5).outcome()).isEqualTo(Outcome.OUT_OF_RANGE);
+      assertThat(fetch(client, new Fetcher(client), 5).outcome()).isEqualTo(Outcome.OUT_OF_RANGE);
       othersElectASuccessor();
       brokers.get(1).fetchError = Errors.NONE;
-      assertThat(fetch(client, 12).outcome()).isEqualTo(Outcome.READ);
+      assertThat(fetch(client, new Fetcher(client), 12).outcome()).isEqualTo(Outcome.READ);
+    }
+  }
+
+  @Test
+  void aReaderIsNotPlacedByADeposedLeader() {
+    try (var client = new BrokerClient(kafka, TOPIC)) {
+      assertThat(locate(client).visibleEnd()).isEqualTo(10);
+      othersElectASuccessor();
+
+      assertThat(locate(client).visibleEnd()).isEqualTo(12);
+    }
+  }
+
+  private static Place locate(BrokerClient client) {
+    var locator = new WindowStartLocator(client, new Fetcher(client));
+    while (true) {
+      var leader = pollFor(client, () -> client.leaderOf(0));
+      List<Map<Integer, Place>> answers = new ArrayList<>();
+      locator.locate(leader.node(), List.of(new Question(0, leader.epoch(), 1)), 1, answers::add);
+      Place place = pollFor(client, () -> answers.stream().findAny()).get(0);
+      if (place != null) {
+        return place;
+      }
+    }
+  }
+
+  private static <T> T pollFor(BrokerClient client, Supplier<Optional<T>> wanted) {
+    while (wanted.get().isEmpty()) {
+      client.poll(10);
+    }
+    return wanted.get().orElseThrow();
+  }
+
+  @Test
+  void aReaderFindsAndKeepsAPartitionThatItsBrokerHasNotHeardOf() {
+    try (var client = new BrokerClient(kafka, TOPIC)) {
+      pollFor(client, () -> client.leaderOf(0));
+      brokers.get(2).belief = new Belief(Errors.NONE, 2, 0, 1, FIRST.inSync());
+      pollFor(client, () -> client.leaderOf(1));
+      brokers.get(2).belief = FIRST;
+
+      IntSupplier asked = () -> brokers.stream().mapToInt(each -> each.descriptions.get()).sum();
+      for (int enough = asked.getAsInt() + 5; asked.getAsInt() < enough; ) {
+        client.refresh();
+        client.poll(10);
+      }
+      assertThat(client.leaderOf(1)).isPresent();
+    }
+  }
+
+  @Test
+  void aFollowerOfBatchesTakesNoEndFromADeposedLeader() {
+    othersElectASuccessor();
+    try (var follower = new BatchFollower(kafka, TOPIC, new long[1], (batch, partition) -> {})) {
+      var hasListed = new CompletableFuture<Void>();
+      brokers.get(0).beforeListing = () -> hasListed.completeOnTimeout(null, 1, TimeUnit.SECONDS);
+      brokers.subList(1, 3).forEach(other -> other.beforeDescribing = hasListed::join);
+
+      assertThat(follower.end(0, IsolationLevel.READ_COMMITTED, LONG)).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void aRangeThatADeposedLeaderLacksIsSoughtAtItsSuccessor() {
+    othersElectASuccessor();
+    brokers.get(0).fetchError = Errors.NONE;
+    brokers.get(1).fetchError = Errors.TOPIC_AUTHORIZATION_FAILED;
+    try (var fetcher = new BlockingBatchFetcher(kafka, InputPartitions.of(TOPIC))) {
+      assertThatThrownBy(() -> fetcher.read(0, 10, 12, LONG, batch -> {}))
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void anAdminClientTakesNoOffsetsFromADeposedLeader() {
+    var partition = new TopicPartition(TOPIC, 0);
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      ToLongFunction<OffsetSpec> offset =
+          spec ->
+              KafkaFutures.await(
+                      admin.listOffsets(Map.of(partition, spec)).partitionResult(partition))
+                  .offset();
+      assertThat(offset.applyAsLong(OffsetSpec.latest())).isEqualTo(10);
+      othersElectASuccessor();
+
+      assertThat(offset.applyAsLong(OffsetSpec.latest())).isEqualTo(12);
+      assertThat(offset.applyAsLong(OffsetSpec.forTimestamp(1))).isEqualTo(12);
+    }
+  }
+
+  @Test
+  void anAdminClientKnowsATopicThatOneBrokerHasNotHeardOf() {
+    othersElectASuccessor();
+    brokers.get(0).belief = ABSENT;
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      for (int round = 0; round < 20; round++) {
+        assertThat(KafkaFutures.await(admin.listTopics().names())).containsExactly(TOPIC);
+        var described = KafkaFutures.await(admin.describeTopics(List.of(TOPIC)).allTopicNames());
+        assertThat(described.get(TOPIC).partitions().get(0).leader().id()).isEqualTo(1);
+      }
+
+      brokers.get(1).belief = ABSENT;
+      assertThat(KafkaFutures.await(admin.listTopics().names())).isEmpty();
+      assertThatThrownBy(
+              () -> KafkaFutures.await(admin.describeTopics(List.of(TOPIC)).allTopicNames()))
+          .isInstanceOf(UnknownTopicOrPartitionException.class);
+    }
+  }
+
+  @Test
+  void aGroupsMemberLeavesADeposedCoordinator() {
+    var offsets = Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1));
+    try (var member = kafka.consumer(Map.of("group.id", "readers"));
+        var probe = new CoordinatorProbe(kafka, "readers")) {
+      member.commitSync(offsets);
+      assertThat(brokers.get(0).commits).hasPositiveValue();
+      othersElectASuccessor();
+
+      await()
+          .pollInSameThread()
+          .atMost(LONG)
+          .untilAsserted(
+              () -> {
+                probe.check(member);
+                member.commitSync(offsets);
+                assertThat(brokers.get(1).commits).hasPositiveValue();
+              });
+    }
+  }
+
+  @Test
+  void aReadOfUncommittedRecordsDoesNotEndAtAnOpenTransaction() {
+    brokers.get(0).fetchError = Errors.NONE;
+    try (var client = new BrokerClient(kafka, TOPIC)) {
+      assertThat(fetch(client, new Fetcher(client), 9).visibleEnd()).isEqualTo(9);
+      assertThat(fetch(client, Fetcher.ofUncommitted(client), 9).visibleEnd()).isEqualTo(10);
     }
   }
 
@@ -138,8 +289,7 @@ class SplitBrokerTest extends ThreeStubBrokers {
   }
 
   /** The first answer that is not one to try again. */
-  private static Fetched<?> fetch(BrokerClient client, long offset) {
-    var fetcher = new Fetcher(client);
+  private static Fetched<?> fetch(BrokerClient client, Fetcher fetcher, long offset) {
     while (true) {
       client.poll(10);
       var leader = client.leaderOf(0);

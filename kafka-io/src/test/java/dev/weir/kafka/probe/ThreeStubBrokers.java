@@ -7,23 +7,28 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
@@ -55,17 +60,22 @@ abstract class ThreeStubBrokers {
   static final Belief SECOND = Belief.ledBy(1, 2, 1, 2);
   static final Belief ABSENT = Belief.refusing(Errors.UNKNOWN_TOPIC_OR_PARTITION);
 
-  final List<Broker> brokers = new ArrayList<>();
+  final List<Broker> brokers = new CopyOnWriteArrayList<>();
   final CompletableFuture<Void> testEnded = new CompletableFuture<>();
   KafkaSettings kafka;
 
   @BeforeEach
   void start() throws IOException {
-    for (int id = 0; id < 3; id++) {
-      brokers.add(new Broker(id));
-    }
-    brokers.forEach(broker -> StubBroker.accept(broker.server, 0, broker::answer));
+    addBrokers(3);
     kafka = new KafkaSettings(KafkaInternalRules.address(brokers.get(0).node), Map.of());
+  }
+
+  void addBrokers(int count) throws IOException {
+    for (int added = 0; added < count; added++) {
+      var broker = new Broker(brokers.size());
+      brokers.add(broker);
+      StubBroker.accept(broker.server, 0, broker::answer);
+    }
   }
 
   @AfterEach
@@ -88,6 +98,7 @@ abstract class ThreeStubBrokers {
     final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
     final Node node;
     final AtomicInteger descriptions = new AtomicInteger();
+    final AtomicInteger commits = new AtomicInteger();
     volatile Belief belief = FIRST;
     volatile Errors fetchError = Errors.OFFSET_OUT_OF_RANGE;
     volatile Uuid topicId = new Uuid(1, 2);
@@ -105,14 +116,29 @@ abstract class ThreeStubBrokers {
         var refusal =
             new FetchResponseData.PartitionData()
                 .setErrorCode(fetchError.code())
+                .setHighWatermark(watermark)
+                .setLastStableOffset(watermark - 1)
                 .setRecords(MemoryRecords.EMPTY);
         var topic = new FetchResponseData.FetchableTopicResponse().setTopicId(topicId);
         return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(refusal))));
       }
+      if (request instanceof FindCoordinatorRequestData asked) {
+        Node leader = brokers.get(belief.leader()).node;
+        var named =
+            new FindCoordinatorResponseData.Coordinator().setKey(asked.coordinatorKeys().get(0));
+        named.setNodeId(leader.id()).setHost(leader.host()).setPort(leader.port());
+        return new FindCoordinatorResponseData().setCoordinators(List.of(named));
+      }
+      if (request instanceof OffsetCommitRequestData) {
+        commits.incrementAndGet();
+        return new OffsetCommitResponseData();
+      }
       if (request instanceof ListOffsetsRequestData asked) {
         return watermarks(asked);
       }
-      return request instanceof OffsetForLeaderEpochRequestData asked ? logEnds(asked) : describe();
+      return request instanceof OffsetForLeaderEpochRequestData asked
+          ? logEnds(asked)
+          : describe((MetadataRequestData) request);
     }
 
     private short errorIn(int epoch) {
@@ -144,7 +170,7 @@ abstract class ThreeStubBrokers {
       return data;
     }
 
-    private ApiMessage describe() {
+    private ApiMessage describe(MetadataRequestData request) {
       beforeDescribing.run();
       descriptions.incrementAndGet();
       Belief now = belief;
@@ -159,7 +185,9 @@ abstract class ThreeStubBrokers {
         partition.setLeaderId(now.leader()).setLeaderEpoch(now.epoch()).setIsrNodes(now.inSync());
         topic.setTopicId(topicId).partitions().add(partition);
       }
-      data.topics().add(topic);
+      if (request.topics() != null || now.partitions() > 0) {
+        data.topics().add(topic);
+      }
       return data;
     }
   }

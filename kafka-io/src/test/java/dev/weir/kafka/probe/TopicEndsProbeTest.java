@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.kafka.KafkaFutures;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +58,19 @@ class TopicEndsProbeTest extends ThreeStubBrokers {
     brokers.get(2).belief = SECOND;
 
     assertThat(answer.join().offsets()).containsExactly(12L);
+  }
+
+  @Test
+  void replicasThatWereAllCutOffDoNotVouchForEachOther() throws IOException {
+    addBrokers(2);
+    brokers.subList(0, 2).forEach(cutOff -> cutOff.belief = Belief.ledBy(0, 1, 0, 1));
+    for (Broker other : brokers.subList(2, 5)) {
+      other.belief = Belief.ledBy(2, 2, 2, 3);
+      other.logEnd = 12;
+      other.watermark = 12;
+    }
+
+    assertThat(ends().offsets()).containsExactly(12L);
   }
 
   @Test
