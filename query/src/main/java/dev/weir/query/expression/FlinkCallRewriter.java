@@ -100,10 +100,21 @@ final class FlinkCallRewriter extends RexShuttle {
               ScalarFunctionImplementations.class,
               "log10",
               builder.makeCast(typeLike(operands.get(0), SqlTypeName.DOUBLE), operands.get(0)));
+      case "IS NULL", "IS NOT NULL" -> nullTest(call);
       case "EXTRACT" -> extract(call);
       case "FLOOR", "CEIL" -> roundTime(call);
       default -> call;
     };
+  }
+
+  /** Calcite does not compute what cannot be null, so its failure would pass for a value. */
+  private RexNode nullTest(RexCall call) {
+    RexNode tested = call.getOperands().get(0);
+    if (tested.getType().isNullable() || !mayFail(tested)) {
+      return call;
+    }
+    RexNode answer = builder.makeLiteral(call.getKind() == SqlKind.IS_NOT_NULL);
+    return own(call.getType(), ScalarFunctionImplementations.class, "onceComputed", tested, answer);
   }
 
   /** Calcite evaluates every operand of AND and OR, so that none would guard a later one. */

@@ -125,4 +125,8 @@ public final class ScalarFunctionImplementations {
     }
     return count.scaleByPowerOfTen(3 - (int) digits).setScale(0, RoundingMode.FLOOR).longValue();
   }
+
+  public static boolean onceComputed(Object unused, boolean answer) {
+    return answer;
+  }
 }

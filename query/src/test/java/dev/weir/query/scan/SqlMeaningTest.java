@@ -241,6 +241,18 @@ class SqlMeaningTest {
     assertThat(QueryMeaning.of(stored, stored.queries().get(0))).isEqualTo(meaning(TWO, sql));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cost / views IS NOT NULL",
+        "NOT (CAST(CAST(cost / views AS STRING) AS INT) IS NULL)"
+      })
+  void whatFailsIsNotTakenToHaveAValue(String test) {
+    String sql = "SELECT g, COUNT(*) FILTER (WHERE %s) FROM wins GROUP BY W, g".formatted(test);
+
+    assertAnswers(job(TWO, sql), "a=1", 1, WINS, "");
+  }
+
   @Test
   void aReplacementSplitsNoCharacter() {
     String sql = "SELECT REGEXP_REPLACE(g, 'é*', '_') AS r, COUNT(*) FROM wins GROUP BY W, r";
