@@ -186,24 +186,33 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
+- [`weir accept` failed once a source's topic was deleted (OPERATOR-10)](bug-accept-deleted-source.md)
 - [A composed breakdown put other campaigns' amounts into a row's `high`](bug-amounts-in-composed-bounds.md)
 - [`AND` did not guard a division](bug-and-does-not-guard.md)
 - [Another job's partials](bug-another-jobs-partials.md)
 - [`weir apply` refused the file that its job already had](bug-apply-own-file.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
 - [An Avro schema with a hyphen in its namespace could not be read](bug-avro-names.md)
+- [A backlog outran the rollups (ROLLUPS-2)](bug-backlog-outran-rollups.md)
 - [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](bug-bare-avro-beside-registry.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
+- [One batch of long names cost a window its recount (STRESS-8)](bug-batch-of-long-names.md)
+- [A window whose input was deleted had a high of 31 for 100 events (CUT-2)](bug-believed-cut-over-deletion.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
+- [Debezium's Avro delete of row 25 blanked row 2 (TABLES-13)](bug-binary-delete-hits-another-row.md)
+- [Debezium's `__deleted` was ignored in Avro (TABLES-3)](bug-binary-deleted-flag.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
+- [A breakdown with many values had no recount (STRESS-5)](bug-breakdown-too-large.md)
 - [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
 - [Totals ran across a field's move to another header (VALUES-11)](bug-changed-header.md)
 - [One broker's clock was ahead for a moment](bug-clock-ahead.md)
 - [A node ended itself when its clock jumped](bug-clock-jump-ends-node.md)
+- [A full temporary folder ended a node at its first zstd batch (STRESS-7)](bug-codec-needs-disk.md)
 - [Campaign ids with one hash code stopped all results (PACING-1)](bug-colliding-names.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](bug-commit-order.md)
 - [A commit that Kafka's client sends again](bug-commit-sent-again.md)
+- [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1)](bug-compacted-table-row.md)
 - [A composed row had no room for the events that its window missed](bug-composed-row-tight-over-missing.md)
 - [A composed window could be taken for a plain one of the version before](bug-composed-window-taken-for-plain.md)
 - [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
@@ -211,36 +220,41 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Replay gave other composed bounds after a change of job in mid-upgrade](bug-composers-method.md)
 - [`SUM(seconds / 3600.0)` rounded each event (VALUES-14)](bug-constant-divisor.md)
 - [A filtered sum of a union's constant was 0 over no events (VALUES-16, TABLES-22)](bug-constant-sum-of-nothing.md)
+- [OPERATOR-6: `CORRUPT_MESSAGE` was handled nowhere](bug-corrupt-message.md)
+- [RECORD-7: a merger took the partition count from one broker](bug-count-from-one-broker.md)
+- [A table's date 20270108 was a time in 1970 (VALUES-21)](bug-csv-date-without-dashes.md)
 - [A CSV's `12.000` was 12, and `46085.5` a time in 1970 (VALUES-10)](bug-csv-points-and-days.md)
 - [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
+- [RECORD-5: a node cut by its own fast clock](bug-cuts-by-own-clock.md)
+- [FAILOVER-1, 2, 3 and 7, RECORD-1, 2 and 9: cuts believed one broker](bug-cuts-in-a-split.md)
 - [By arrival, windows whose cuts and input were both lost were recounted as exact zeros](bug-cuts-remade-in-deleted-input.md)
 - [`TIMESTAMPDIFF` from a `DATE` gave 91 billion days, and a `TIME` hid its milliseconds](bug-dates-among-times.md)
+- [The days before the first rollup were never saved (ROLLUPS-4)](bug-days-before-the-first-rollup.md)
 - [A changer that died held all results up (KNOWN-28)](bug-dead-changer.md)
 - [One invalid event could hold a reader for good](bug-dead-letter-wait.md)
 - [A deeply nested Protobuf schema ended the node](bug-deep-schema.md)
+- [A new column revived a deleted row (TABLES-5)](bug-deleted-row-returns.md)
 - [By arrival, input that was deleted before it was cut was billed as nothing](bug-deleted-while-uncut.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
-- [An empty `StringValue` was null (VALUES-15)](bug-empty-string-wrapper.md)
-- [One branch's field voided another source's events (VALUES-8, TABLES-19)](bug-field-of-another-branch.md)
-- [A float's value depended on the JDK (VALUES-12)](bug-float-by-java.md)
-- [`JOIN` ignored a view with its table's name (VALUES-5)](bug-joined-view.md)
-- [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
-- [Through a view, a nested field was read as a top-level one (VALUES-4)](bug-nested-name-in-view.md)
-- [`null_if: [-1]` missed `-1.0` (VALUES-3)](bug-null-if-by-value.md)
-- [Polars cannot open a block with a null group (BLOCKS-1)](bug-null-index-in-blocks.md)
-- [Retention deleted a test's record (J-79)](bug-record-from-1970.md)
-- [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](bug-shorter-key.md)
-- [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
-- [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1)](bug-compacted-table-row.md)
+- [Other events hid a bill's invalid ones](bug-diluted-tolerance.md)
 - [`weir doctor` asked for the example's topic](bug-doctor-asked-for-the-example.md)
+- [`weir doctor` passed a compacted input (OPERATOR-14)](bug-doctor-compacted.md)
+- [Dropping a join while its table was unreadable left that time without recounts (TABLES-9)](bug-dropped-join-unsettled.md)
+- [A quarter whose sums were dropped was never saved (ROLLUPS-3, STRESS-3)](bug-dropped-sums-never-saved.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
+- [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
 - [An empty search by time was taken for an empty log](bug-empty-search.md)
+- [An empty `StringValue` was null (VALUES-15)](bug-empty-string-wrapper.md)
 - [One request for the end of time exhausted a gateway's heap (GATEWAY-19)](bug-end-of-time.md)
 - [Comparing tails never ended, so a power cut went unflagged](bug-endless-comparing.md)
+- [RECORD-3 and 4: commands read to a deposed leader's end](bug-ends-from-deposed-leader.md)
 - [Large escaped texts filled the heap (QUERY-9)](bug-escaped-text-memory.md)
+- [Missed cuts hid events from a window in event time](bug-events-before-an-uncertain-opening.md)
+- [In event time, an evicted slot left a short exact row](bug-evicted-slot.md)
 - [`--exact` gave windows up](bug-exact-gives-up.md)
 - [A quiet partition whose events had expired made windows unbillable](bug-expired-idle-partition.md)
+- [Rows whose records had expired vanished after a 16 s stop (TABLES-4)](bug-expired-table-rows.md)
 - [An export repeated a shard after partitions were added to its topic](bug-export-added-partitions.md)
 - [A restarted export turned to another query, or refused its own](bug-export-changes-query.md)
 - [An export kept a short recount after stragglers](bug-export-corrections.md)
@@ -251,54 +265,86 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A new export without `--query` took over another query's](bug-export-fences-another.md)
 - [One long name stopped `weir export` for good](bug-export-long-emoji.md)
 - [An export gave a window as whole when retention had taken most of its rows](bug-export-trimmed-window.md)
+- [A bill of only MAX left out groups](bug-extremes-without-rows.md)
 - [A badly written time made every event invalid](bug-failing-constant.md)
 - [By arrival, far from the brokers, no window was ever cut again](bug-far-cuts.md)
+- [One branch's field voided another source's events (VALUES-8, TABLES-19)](bug-field-of-another-branch.md)
 - [A topic's first abort was counted as events if it was all skipped (KNOWN-22)](bug-first-abort.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
+- [A float's value depended on the JDK (VALUES-12)](bug-float-by-java.md)
 - [Recounting a flood of names ended a small node, and ignored `--cpus`](bug-flood-ends-a-small-node.md)
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [A gateway lost a result that was damaged on one replica](bug-gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
+- [A gateway that outlived its job barred the next one (OPERATOR-13)](bug-gateway-outlived-its-job.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
 - [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
 - [One gzip batch of 160 kB ended a node](bug-gzip-members.md)
 - [Two nodes could disagree on when a partition is handed over](bug-handover-race.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](bug-heap-budget.md)
+- [A gateway compared each held result with every other (J-42)](bug-held-results-in-pairs.md)
+- [Helpers that got faster were taken for dead (LENDING-1)](bug-helpers-taken-for-dead.md)
+- [A huge stored expression stopped upgraded nodes (QUERY-20)](bug-huge-stored-expression.md)
 - [A power cut in a composer's last transaction hid all later results](bug-idle-composer.md)
+- [An idle partition whose events had expired cost an outage its recounts (FAILOVER-5)](bug-idle-expired-partition.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
 - [Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal](bug-integer-overflow.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
+- [A job wrote into a topic that it read (OPERATOR-4)](bug-job-wrote-into-its-input.md)
+- [`JOIN` ignored a view with its table's name (VALUES-5)](bug-joined-view.md)
+- [One junk record without a key spoilt a table for good (J-53)](bug-keyless-junk-row.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
 - [A publisher that died just after a version's last commit hid the next version's results](bug-last-receipt-left-open.md)
+- [A removed query's last windows in event time were never recounted (CHANGE-1)](bug-last-windows-of-a-query.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
-- [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
 - [A changed query's first recount counted late events again (CHANGE-3 and CHANGE-4)](bug-late-events-counted-twice.md)
+- [A bill missed late events that no reader had seen](bug-late-events-unread.md)
+- [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
 - [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](bug-late-schema-totals.md)
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
+- [`weir recount` said that a whole source had lost input (OPERATOR-11)](bug-light-source-recount.md)
 - [Two things about the input that Weir cannot know in time](bug-limits-of-watching.md)
+- [One long event could end a node (QUERY-22)](bug-long-event-ends-node.md)
 - [A long hopping window held only a few hundred groups (COMPOSE-13)](bug-long-hop.md)
+- [Very long names ended every gateway (STRESS-4)](bug-long-names-ended-gateways.md)
 - [Runs of strays that outnumber their group were missed (BOUNDS-11)](bug-long-runs-of-strays.md)
+- [FAILOVER-6: a deposed leader was believed about a loss](bug-loss-by-deposed-leader.md)
+- [Raising the format cost SUM(cost / 100.0) its totals and bills (MEANING-2)](bug-lossless-quotient-raised.md)
+- [Today's rows were applied to the past after two topics were lost (OPERATOR-9)](bug-lost-copy-mark.md)
 - [By arrival, a stop that lost both the cuts and the input was billed as zero](bug-lost-cuts-and-input.md)
 - [By arrival, lost cuts were made afresh, and bills changed](bug-lost-cuts.md)
+- [A damaged or deleted doubt no longer stopped a bill](bug-lost-findings.md)
 - [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
+- [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
+- [Totals and bills ran across a change of a join, a zone, a unit or a null_if (MEANING-1)](bug-meaning-of-readings.md)
+- [Totals and bills believed results whose SQL had been misread (STORED-1, STORED-2)](bug-misread-results.md)
+- [`weir status` said nothing of a misspelt zone (J-69)](bug-misspelt-zone.md)
 - [A bill hung for ever after the schema registry moved](bug-moved-registry.md)
 - [A breakdown's total was exact and a third too low (GATEWAY-2)](bug-nameless-parts.md)
+- [Through a view, a nested field was read as a top-level one (VALUES-4)](bug-nested-name-in-view.md)
 - [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
 - [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
+- [A node that starts under a spent quota gets little of it (QUOTA-2)](bug-new-node-under-quota.md)
 - [By arrival, time that was lost with the input topic passed for empty](bug-new-topic-by-arrival.md)
 - [Far from Kafka, a version started late while the one before it was being finished](bug-next-version-waited.md)
 - [A node exited when Kafka had fenced all its brokers for a moment](bug-no-brokers.md)
 - [`weir status` said that a busy topic held no events](bug-no-input-on-a-busy-topic.md)
+- [`null_if: [-1]` missed `-1.0` (VALUES-3)](bug-null-if-by-value.md)
+- [Polars cannot open a block with a null group (BLOCKS-1)](bug-null-index-in-blocks.md)
+- [A row with a null `ON` column took another row's events (TABLES-1)](bug-null-join-column.md)
+- [An expression that fails was "not null" (VALUES-22)](bug-null-test-of-a-failure.md)
 - [Keys that contradict their values, or are padded](bug-odd-keys.md)
+- [A bill ignored an uncertain cut in an upgraded job](bug-old-format-cut-in-bill.md)
 - [A merger of an older build published into the next job of its namespace](bug-older-merger-outlives-job.md)
 - [A gateway that loaded an older build's sums gave another pace (GATEWAY-23)](bug-older-sums-pace.md)
+- [One source's loss stopped every query's recount (J-60)](bug-one-lost-source.md)
 - [Tumbling windows overlapped at a change of their offset (CHANGE-2)](bug-overlap-at-a-change.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [Recounts that were owed were never made once recounts were turned off](bug-owed-recounts.md)
@@ -306,99 +352,133 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`pace` was below what was spent, just after a change of a query in event time (GATEWAY-5)](bug-pace-beside-a-change.md)
 - [`pace` missed a lost burst that arrived within a window's lateness](bug-pace-in-a-late-burst.md)
 - [`pace` was too low if the day's first burst was lost (KNOWN-24)](bug-pace-in-a-lost-burst.md)
+- [A breakdown's pace was 0 for a group that had spent (PACE-2)](bug-pace-of-a-breakdown.md)
+- [The panes of many shards outgrew the composer (STRESS-2)](bug-panes-outgrow-composer.md)
+- [A partition that was added before a new source began cost windows their recounts (TABLES-17)](bug-partition-before-new-source.md)
+- [A paused job's last quarter was never saved (ROLLUPS-1)](bug-paused-jobs-last-quarter.md)
+- [No rescue plan reached any node while brokers were split](bug-plans-stay-with-deposed-leader.md)
 - [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](bug-producer-stays-with-deposed-leader.md)
-- [No rescue plan reached any node while brokers were split](bug-plans-stay-with-deposed-leader.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](bug-protobuf-editions.md)
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
+- [A quotient inside CASE or COALESCE was rounded in each event (UNIONS-2)](bug-quotient-in-choice.md)
 - [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
 - [Events too rare for a sample to show (BOUNDS-1, BOUNDS-8, KNOWN-9, KNOWN-22)](bug-rare-events.md)
+- [A merger was ready though nothing was published (OPERATOR-12)](bug-ready-without-results.md)
 - [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
+- [Retention deleted a test's record (J-79)](bug-record-from-1970.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
+- [A recount that one gateway passed over was used by none (STRESS-6)](bug-recount-passed-over.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
 - [Composed recounts were not written again if the composers' ledger was deleted with them](bug-recounts-and-ledger-deleted.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
+- [Rollups pointed into a recounts topic that was deleted (ROLLUPS-9)](bug-recounts-topic-made-again.md)
 - [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
+- [REGEXP_REPLACE split a character after an empty match (VALUES-20)](bug-replace-splits-emoji.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
 - [Replay held every decision](bug-replay-memory.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
+- [Replay ended at a window whose rows were gone (TABLES-20)](bug-replay-without-rows.md)
 - [Another spelling of an expression cut an unchanged query's totals](bug-respelt-expression.md)
 - [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
+- [A displaced row won again in the next chapter (TABLES-15)](bug-restated-row-wins.md)
 - [A resting thread was called stuck after steps of the clock](bug-resting-thread-stuck.md)
 - [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
 - [After a restore from a backup, the time since the backup was an exact zero](bug-restore-passes-for-quiet.md)
 - [Cuts restored from an earlier build's decisions got whole windows refused](bug-restored-cuts-of-earlier-build.md)
 - [Each closed connection made writers read the results again](bug-results-read-again.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
+- [A row that was written again lost to the one that had displaced it (TABLES-14)](bug-rewritten-row-loses.md)
+- [Overloaded readers lent each other the end of a window (P25)](bug-room-at-a-close.md)
+- [`weir check` overstated the room for groups (STRESS-9)](bug-room-of-a-window.md)
 - [`ROUND` wrapped round near 2⁶³](bug-round-wraps.md)
 - [A rounded decimal became `13.00` as text, and not `13`](bug-rounded-decimal-as-text.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
 - [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
 - [Ways in which a shard stopped for good](bug-shard-stalls.md)
+- [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](bug-shorter-key.md)
+- [Shorter windows began with rows that longer ones had settled (TABLES-16)](bug-shorter-windows-stale-row.md)
 - [A shard stopped after a link had failed for three seconds](bug-silent-admin-connection.md)
 - [Two forms of a total never said that they were stale (GATEWAY-17)](bug-silent-staleness.md)
 - [A false offset moved the end of a window that was skipped (INPUT-5)](bug-skipped-end.md)
 - [Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)](bug-skipped-range-coverage.md)
 - [One small batch stalled a reader for minutes, and then ended its node](bug-slow-batch.md)
 - [Far from Kafka, a claim took up to 36 s and healthy mergers fenced each other (PUBLISH-22)](bug-slow-claims.md)
+- [No recount came while one broker's clock was far behind (INPUT-16)](bug-slow-clock-no-recount.md)
 - [A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)](bug-slow-fetch.md)
 - [A standby could not tell a slow composer from a dead one (COMPOSE-19)](bug-slow-or-dead-composer.md)
 - [A URL hung a reader (QUERY-2, KNOWN-2)](bug-slow-patterns.md)
+- [Under `--exact`, a run of gaps held results up for minutes (EXACT-1, J-36)](bug-slow-rereads.md)
 - [Very small nodes left input unread where they should have skipped (AUDIT-11)](bug-small-nodes-never-skipped.md)
+- [A source that was made again with fewer partitions ended every node (TABLES-2)](bug-smaller-source-ends-nodes.md)
 - [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
+- [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
+- [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
 - [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
 - [Events stamped inside a final window](bug-stragglers.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
+- [TIMESTAMPDIFF in milliseconds counted whole seconds (VALUES-18)](bug-subsecond-difference.md)
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
 - [After a suspension, old totals were not `stale`](bug-suspended-machine.md)
 - [A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)](bug-swamped-admin-client.md)
+- [A large table kept rows that its new topic lacked (TABLES-7)](bug-sweep-across-chapters.md)
+- [A small table outgrew its node while catching up (TABLES-8)](bug-table-catch-up.md)
+- [One row decided whether a table's keys name its rows](bug-table-key-guess.md)
+- [Old rows outlasted a topic that was filled again in an outage (TABLES-6)](bug-table-refilled-in-outage.md)
+- [A node that started while a table's registry was down read nothing (TABLES-11)](bug-table-schema-not-kept.md)
+- [A table's rows stayed unknown after brokers denied its topic for a moment](bug-table-topic-denied.md)
 - [`weir tail` leaves out added shards (TAIL-1)](bug-tail-raised-shards.md)
 - [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
+- [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
 - [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
 - [A power cut in a version's last commit stopped the shard for good](bug-torn-last-commit.md)
+- [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](bug-trailing-under-quota.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
 - [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](bug-try-cast-refused.md)
 - [Two expressions that differed in the type of a `TRY_CAST` were taken for one](bug-try-casts-taken-for-one.md)
 - [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
 - [Totals took numbers and times in groups for text](bug-typed-group-values.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
+- [One unfit source kept every node from starting (TABLES-18)](bug-unfit-source-stops-start.md)
 - [`WHERE` did not guard an expression in a lookup's `ON`](bug-unguarded-lookup-key.md)
+- [A table's key in NFD matched no event in NFC (J-19)](bug-unicode-join-keys.md)
 - [A union's column was published under another's name (VALUES-17)](bug-union-column-name.md)
 - [The group `''` vanished over a `UNION ALL` (VALUES-1)](bug-union-empty-group.md)
 - [An outer guard did not reach a branch of a `UNION ALL` (VALUES-9)](bug-union-guard.md)
+- [CAST(NULL AS DOUBLE) left a union's column an integer (UNIONS-3)](bug-union-null-double.md)
+- [A union's column that is 0 in every branch could not be summed (UNIONS-4)](bug-union-of-zeros.md)
+- [A value too large for a union's column counted as 0 (UNIONS-1)](bug-union-overflow.md)
+- [WEEK and MILLISECOND were refused over a subquery (UNIONS-5)](bug-unit-over-subquery.md)
+- [Events whose row was unknown counted as having none (J-20)](bug-unknown-row-in-null-group.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
+- [A burst's first window left its tail unread](bug-unread-tail.md)
 - [A recount's partial in another layout ended the node](bug-unreadable-recount-partial.md)
+- [An unclean election that no merger saw left no doubt](bug-unseen-unclean-election.md)
 - [Fixes that had no test (KNOWN-31)](bug-untested-fixes.md)
 - [An upgraded node refused the file that its job already had](bug-upgrade-with-own-file.md)
 - [Accepted SQL made valid events invalid (QUERY-4)](bug-valid-events-invalid.md)
+- [`weir verify` rejected an Avro event that nodes count (AVRO-1)](bug-verify-avro-block.md)
 - [`weir verify` failed right runs while the registry was away, and after a `HOP` was changed](bug-verify-fails-right-runs.md)
 - [`weir verify` took a record over 16 MiB for valid (INPUT-1)](bug-verify-long-record.md)
 - [`verify` failed right results over schemas that nodes could read (KNOWN-26)](bug-verify-schemas.md)
 - [A version whose ledger was lost after its last commit never finished](bug-version-never-finished.md)
 - [A view with a source's name was ignored, or seen too early (VALUES-2)](bug-view-scopes.md)
+- [7 / 2 was 3.5 beside an aggregate, and 3 inside it (VALUES-19)](bug-whole-constant-quotient.md)
 - [A job with a very long CASE again no longer ran after an upgrade](bug-widening-outgrows-a-method.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
-- [No recount came while one broker's clock was far behind (INPUT-16)](bug-slow-clock-no-recount.md)
-- [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
-- [An election during a restart of Weir needed an operator](bug-election-while-down.md)
-- [Other events hid a bill's invalid ones](bug-diluted-tolerance.md)
 - [A trial of `weir query`, `weir remove` and the dashboard](trial-of-query-and-remove.md)
 - [A trial of sketches, the reader by columns, compacted tables and zones](trial-of-sketches-and-reader.md)
-- [A node that starts under a spent quota gets little of it (QUOTA-2)](bug-new-node-under-quota.md)
-- [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](bug-trailing-under-quota.md)
-- [Overloaded readers lent each other the end of a window (P25)](bug-room-at-a-close.md)
-- [A burst's first window left its tail unread](bug-unread-tail.md)
 
 ## Superseded
 
