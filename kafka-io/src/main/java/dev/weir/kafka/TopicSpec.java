@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 
 /**
  * What one of a job's own topics must be like. Nodes create, check and repair topics from these,
@@ -178,6 +180,19 @@ public record TopicSpec(
   /** Whether its records should survive every broker losing power at once. */
   public boolean isFlushed() {
     return "1".equals(preferred.get(FLUSH));
+  }
+
+  /**
+   * Whether a topic's own settings show that it was created from this. Two may differ, for an
+   * operator's change or an older build.
+   */
+  public boolean wasUsedFor(Config topic) {
+    Map<String, String> lacking = new TreeMap<>(preferred);
+    lacking.putAll(required);
+    topic.entries().stream()
+        .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+        .forEach(entry -> lacking.remove(entry.name(), entry.value()));
+    return lacking.size() <= 2;
   }
 
   /** The required settings that a topic lacks, given the value that it has for each name. */

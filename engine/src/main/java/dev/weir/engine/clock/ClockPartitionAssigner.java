@@ -19,6 +19,7 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -132,8 +133,10 @@ final class ClockPartitionAssigner {
         .all()
         .whenComplete(
             (none, refusal) -> {
-              if (refusal == null || refusal instanceof TopicExistsException) {
+              if (refusal == null) {
                 extraTopics.add(spec.name());
+              } else if (refusal instanceof TopicExistsException) {
+                useIfANodeMade(spec);
               } else if (!(refusal instanceof RetriableException)
                   && refusedTopics.add(spec.name())) {
                 LOG.error(
@@ -141,6 +144,28 @@ final class ClockPartitionAssigner {
                     broker,
                     spec.name(),
                     refusal.getMessage(),
+                    topic);
+              }
+            });
+  }
+
+  /** Another node usually has, but another program's topic may have that name. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
+  private void useIfANodeMade(TopicSpec spec) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, spec.name());
+    admin
+        .describeConfigs(List.of(resource))
+        .values()
+        .get(resource)
+        .whenComplete(
+            (config, refusal) -> {
+              if (refusal instanceof AuthorizationException
+                  || (config != null && spec.wasUsedFor(config))) {
+                extraTopics.add(spec.name());
+              } else if (config != null && refusedTopics.add(spec.name())) {
+                LOG.error(
+                    "Windows miss input until a broker's clock can be read, and topic {} is not Weir's. Allow Alter on topic {}",
+                    spec.name(),
                     topic);
               }
             });

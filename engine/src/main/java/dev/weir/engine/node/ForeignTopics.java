@@ -5,6 +5,8 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
@@ -25,9 +29,10 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Finds other programs' topics that have the names of a job's own. One that an operator made for
  * the job is empty. One that was written passes only as what an earlier job left: brokers stamp it,
- * and its records have all expired, or it or another of these has a record with a job's id.
+ * and its records have all expired, or it has a record with a job's id, or another of these has and
+ * it shows that it was that job's too.
  */
-record ForeignTopics(KafkaSettings kafka, Admin admin) {
+record ForeignTopics(KafkaSettings kafka, Admin admin, TopicNames names) {
 
   private static final int LAST_RECORDS = 100;
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -48,10 +53,18 @@ record ForeignTopics(KafkaSettings kafka, Admin admin) {
       return List.of();
     }
     try (var reader = new TopicReader(kafka, IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
-      List<String> written = present.stream().filter(topic -> isWritten(reader, topic)).toList();
-      boolean mayBeLeftOver = written.stream().anyMatch(topic -> hasJobsId(reader, topic));
+      List<String> written =
+          present.stream()
+              .filter(topic -> isWritten(reader, topic) && !hasOnlyNodesRecords(reader, topic))
+              .toList();
+      List<String> withJobsId = written.stream().filter(topic -> hasJobsId(reader, topic)).toList();
+      Predicate<String> isLeftOver =
+          topic ->
+              withJobsId.contains(topic)
+                  || isEmpty(reader, topic)
+                  || (!withJobsId.isEmpty() && wasAJobs(topic, withJobsId));
       return written.stream()
-          .filter(topic -> hasProducersStamps(topic) || !(mayBeLeftOver || isEmpty(reader, topic)))
+          .filter(topic -> hasProducersStamps(topic) || !isLeftOver.test(topic))
           .toList();
     }
   }
@@ -69,11 +82,29 @@ record ForeignTopics(KafkaSettings kafka, Admin admin) {
     return endsWithAny(reader, topic, record -> JobIdHeader.of(record).isPresent());
   }
 
-  /** A broker may make a status topic on demand, for a gateway that has outlived its job. */
-  boolean hasOnlyNodesReports(String topic) {
-    try (var reader = new TopicReader(kafka, IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
-      return !isEmpty(reader, topic) && !endsWithAny(reader, topic, each -> !isNodesReport(each));
-    }
+  /** A job whose ledger is there was not removed, and all the topics that any job has were its. */
+  private boolean wasAJobs(String topic, List<String> withJobsId) {
+    return (withJobsId.contains(names.ledger()) && names.all().contains(topic))
+        || settingsOf(topic)
+            .map(config -> config.get(TopicSpec.MAX_BATCH))
+            .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+            .filter(
+                entry -> entry.value().equals(Integer.toString(TopicNames.LARGEST_RECORD_BYTES)))
+            .isPresent();
+  }
+
+  /**
+   * A node reads the time before it proposes a job. And a broker may make a status topic on demand,
+   * for a gateway that has outlived its job.
+   */
+  private boolean hasOnlyNodesRecords(TopicReader reader, String topic) {
+    return (topic.equals(names.status()) || topic.equals(names.clock()))
+        && !isEmpty(reader, topic)
+        && !endsWithAny(reader, topic, each -> !isClockReading(each) && !isNodesReport(each));
+  }
+
+  private static boolean isClockReading(ConsumerRecord<byte[], byte[]> record) {
+    return record.key() == null && (record.value() == null || record.value().length == 0);
   }
 
   /** Each has a version, and is keyed by the node that it names. */
@@ -99,8 +130,12 @@ record ForeignTopics(KafkaSettings kafka, Admin admin) {
     return isFound.get();
   }
 
+  private Optional<Config> settingsOf(String topic) {
+    return InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions());
+  }
+
   private boolean hasProducersStamps(String topic) {
-    return InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
+    return settingsOf(topic)
         .filter(config -> !InputSettingsWatcher.isStampedByBrokers(config))
         .isPresent();
   }

@@ -250,12 +250,9 @@ final class JobBootstrap {
     Set<String> present = new TreeSet<>(await(admin.listTopics().names()));
     present.retainAll(specs.stream().map(TopicSpec::name).toList());
     if (present.contains(topics.job()) && hasOnePartition(topics.job())) {
-      // Junk beside manifests is passed over, and a node reads the time before it proposes one.
-      present.removeAll(Set.of(topics.job(), topics.clock(), topics.status()));
+      present.remove(topics.job()); // Junk beside manifests is passed over.
     }
-    ForeignTopics foreign = new ForeignTopics(kafka, admin);
-    present.removeIf(topic -> topic.equals(topics.status()) && foreign.hasOnlyNodesReports(topic));
-    return foreign.among(present);
+    return new ForeignTopics(kafka, admin, topics).among(present);
   }
 
   private boolean hasOnePartition(String topic) {

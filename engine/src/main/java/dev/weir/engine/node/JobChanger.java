@@ -331,7 +331,7 @@ public final class JobChanger {
     TopicClashes.requireNoneAfter(
         history, JobRemoval.ownedBy(topics, history, existing), job, added);
     added.retainAll(existing);
-    List<String> taken = new ForeignTopics(kafka, admin).among(added);
+    List<String> taken = new ForeignTopics(kafka, admin, topics).among(added);
     if (!taken.isEmpty()) {
       requireNoChangeAfter(history.latest());
       throw ForeignTopics.refusal(taken);

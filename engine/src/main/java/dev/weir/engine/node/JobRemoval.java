@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.status.NodeStatus;
@@ -19,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -56,11 +58,20 @@ public final class JobRemoval {
               });
     }
     topics.addAll(ownedBy(names, history, existing));
+    existing.stream().filter(this::isClockOfABroker).forEach(topics::add);
     topics.removeAll(needed);
     existing.stream()
         .filter(topic -> topic.startsWith(names.namespace() + ".") && !topics.contains(topic))
         .forEach(spared::add);
     admin.describeConsumerGroups(ownGroups).describedGroups().values().forEach(this::noteGroup);
+  }
+
+  /** The job's history does not say which of these nodes have made, so their settings must. */
+  private boolean isClockOfABroker(String topic) {
+    return topic.matches(Pattern.quote(names.clock()) + "-\\d+")
+        && InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
+            .filter(TopicSpec.ofClock(topic)::wasUsedFor)
+            .isPresent();
   }
 
   /** The names of another job, if this looks like its job topic. */
@@ -91,8 +102,6 @@ public final class JobRemoval {
               its, history.job(version), version.shards(), version::isByArrival));
     }
     Set<String> own = new HashSet<>(specs.stream().map(TopicSpec::name).toList());
-    Pattern clockOfABroker = Pattern.compile(Pattern.quote(names.clock()) + "-\\d+");
-    existing.stream().filter(clockOfABroker.asMatchPredicate()).forEach(own::add);
     own.retainAll(existing);
     return own;
   }

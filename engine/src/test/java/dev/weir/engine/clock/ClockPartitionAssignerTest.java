@@ -3,17 +3,25 @@ package dev.weir.engine.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreatePartitionsResult;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DescribeConfigsResult;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +50,40 @@ class ClockPartitionAssignerTest {
     assertThat(created.get(0).configs()).containsEntry("message.timestamp.type", "LogAppendTime");
     List<PartitionInfo> clocks = List.of(ledBy(0, "weir.clock"), ledBy(3, "weir.clock-3"));
     assertThat(assigner.mend(clocks, input, 10_000)).isFalse();
+  }
+
+  @Test
+  void aTopicThatAlreadyHasThatNameIsUsedOnlyIfANodeMadeIt() {
+    assertThat(usedIfOneExistsWith(TopicSpec.ofClock("any").settings())).hasSize(1);
+    assertThat(usedIfOneExistsWith(Map.of("message.timestamp.type", "LogAppendTime"))).isEmpty();
+  }
+
+  private static Set<String> usedIfOneExistsWith(Map<String, String> settings) {
+    var exists = new KafkaFutureImpl<CreateTopicsResult.TopicMetadataAndConfig>();
+    exists.completeExceptionally(new TopicExistsException("It exists"));
+    var own = ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
+    List<ConfigEntry> entries = new ArrayList<>();
+    settings.forEach(
+        (name, value) ->
+            entries.add(new ConfigEntry(name, value, own, false, false, List.of(), null, null)));
+    var described =
+        Map.of(
+            new ConfigResource(ConfigResource.Type.TOPIC, "weir.clock-3"),
+            KafkaFuture.completedFuture(new Config(entries)));
+    Admin admin =
+        (Admin)
+            Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "createTopics" -> new CreateTopicsResult(Map.of("any", exists)) {};
+                      case "describeConfigs" -> new DescribeConfigsResult(described) {};
+                      default -> refuse();
+                    });
+    var assigner = new ClockPartitionAssigner(admin, new TopicNames("weir"));
+    assigner.mend(List.of(ledBy(0, "weir.clock")), List.of(ledBy(0, "in"), ledBy(3, "in")), 0);
+    return assigner.extraTopics();
   }
 
   private CreateTopicsResult create(List<?> topics) {

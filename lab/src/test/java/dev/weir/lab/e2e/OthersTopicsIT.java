@@ -5,8 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.node.JobRemoval;
 import dev.weir.engine.status.NodeNote;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.TopicSpec;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,6 +102,61 @@ class OthersTopicsIT {
       site.startNode("--roles", "reader,merger");
       assertThat(site.awaitWindows(windows -> !windows.isEmpty())).isNotEmpty();
     }
+  }
+
+  @Test
+  void theResultsOfARemovedJobDoNotVouchForAnotherProgramsTopic() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().producer(Map.of("request.timeout.ms", 30_000))) {
+      site.createInput(1, "LogAppendTime");
+      createStamped(admin, site.topics().results());
+      createStamped(admin, site.topics().plan());
+      var result = new ProducerRecord<byte[], byte[]>(site.topics().results(), new byte[1]);
+      producer.send(JobIdHeader.mark(result, "earlier")).get();
+      producer.send(new ProducerRecord<>(site.topics().plan(), new byte[1])).get();
+      MistakesIT.assertExplained(
+          run(site, site.write("new.yaml", site.jobText())), "take over " + site.topics().plan());
+    }
+  }
+
+  @Test
+  void anEmptyJobTopicDoesNotVouchForAnotherProgramsStatus() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      createStamped(admin, site.topics().job());
+      createStamped(admin, site.topics().status());
+      producer.send(new ProducerRecord<>(site.topics().status(), "order 7", "shipped")).get();
+      MistakesIT.assertExplained(
+          run(site, site.write("new.yaml", site.jobText())), "take over " + site.topics().status());
+    }
+  }
+
+  @Test
+  void removeDeletesOnlyTheClockTopicsThatNodesMade() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "LogAppendTime");
+      createStamped(admin, site.topics().clockOf(24));
+      TopicSpec own = TopicSpec.ofClock(site.topics().clockOf(3));
+      admin
+          .createTopics(List.of(new NewTopic(own.name(), 1, (short) 1).configs(own.settings())))
+          .all()
+          .get();
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      JobHistory history = JobHistory.read(site.kafka(), site.topics()).orElseThrow();
+      assertThat(new JobRemoval(site.kafka(), admin, site.topics(), history).topics())
+          .contains(own.name())
+          .doesNotContain(site.topics().clockOf(24));
+    }
+  }
+
+  private static void createStamped(Admin admin, String topic) throws Exception {
+    var stamped = Map.of("message.timestamp.type", "LogAppendTime");
+    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(stamped))).all().get();
   }
 
   private ChildProcess run(Site site, Path job) {
