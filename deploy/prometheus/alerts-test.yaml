@@ -90,3 +90,14 @@ tests:
           - exp_labels: {job: pacing, subject: "broker 1, broker 2", severity: page}
             exp_annotations:
               summary: "Kafka is failing pacing: broker 1, broker 2. Mend Kafka, and leave Weir's nodes alone."
+
+  - name: results that no rollup has are told of
+    interval: 1m
+    input_series:
+      - {series: 'weir_trouble{job="pacing",cause="results",severity="alarm",subject="unsaved rollups"}', values: "1x20"}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: WeirRollupsUnsaved
+        exp_alerts:
+          - exp_labels: {job: pacing, severity: page}
+            exp_annotations: {summary: Results of pacing will expire before they are rolled up. weir status says when.}

@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "Kafka may have lost input of {{ $labels.job }} unseen. weir status names the command that accepts it."
 
+      - alert: WeirRollupsUnsaved
+        expr: max by (job) (weir_trouble{subject="unsaved rollups"}) == 1
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Results of {{ $labels.job }} will expire before they are rolled up. weir status says when."
+
       # These say what clients see, whatever the cause.
       - alert: WeirNoResults
         # This suits windows of up to a minute. Widen the range for longer ones.

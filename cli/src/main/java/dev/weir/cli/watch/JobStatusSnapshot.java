@@ -18,6 +18,7 @@ import dev.weir.gateway.health.RecentUnusedEvents;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
+import dev.weir.gateway.log.ExpiryWatch;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -113,6 +114,7 @@ public record JobStatusSnapshot(
     }
     if (state.down().isEmpty()) {
       troubles.addAll(zonesWithoutBrokers(kafka, members));
+      ExpiryWatch.lookOnce(kafka, topics, nowMs).map(Trouble::of).ifPresent(troubles::add);
     }
     return new JobStatusSnapshot(
         job.namespace(),

@@ -94,7 +94,10 @@ public final class JobHealth {
   }
 
   public List<Trouble> troubles(HealthEvidence evidence) {
-    return TroubleDetector.of(store.job(), evidence);
+    return Stream.concat(
+            TroubleDetector.of(store.job(), evidence).stream(),
+            store.archive().expiring().map(Trouble::of).stream())
+        .toList();
   }
 
   /** Empty until the gateway has the day's totals. */

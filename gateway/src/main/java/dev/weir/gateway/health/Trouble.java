@@ -1,6 +1,8 @@
 package dev.weir.gateway.health;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weir.gateway.store.ExpiringResults;
+import java.time.Instant;
 import java.util.Locale;
 
 /**
@@ -12,6 +14,20 @@ import java.util.Locale;
  */
 public record Trouble(
     Cause cause, Severity severity, String subject, String headline, String detail, String advice) {
+
+  public static Trouble of(ExpiringResults unsaved) {
+    return new Trouble(
+        Cause.RESULTS,
+        Severity.ALARM,
+        "unsaved rollups",
+        "Results will expire before they are rolled up",
+        "No rollup has the windows of %s from %s. Kafka may delete them from %s, and they are then in no total."
+            .formatted(
+                unsaved.query(),
+                Instant.ofEpochMilli(unsaved.fromMs()),
+                Instant.ofEpochSecond(unsaved.expiresAtMs() / 1000)),
+        "Run a gateway. If one runs, its log says why it cannot save. Raise the results topic's retention.ms to gain time.");
+  }
 
   /** Which part of the system is at fault. Each cause can explain those after it. */
   public enum Cause {

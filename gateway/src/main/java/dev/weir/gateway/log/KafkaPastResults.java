@@ -3,7 +3,6 @@ package dev.weir.gateway.log;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.PastResults;
-import dev.weir.gateway.store.RollupGaps;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.probe.ProvenAdmin;
@@ -20,7 +19,7 @@ record KafkaPastResults(KafkaSettings kafka, int shards, ResultReaderFactory rea
     implements PastResults {
   @Override
   public void read(
-      ResultTopic topic, long sinceMs, RollupGaps wanted, Predicate<ShardResult> receiver) {
+      ResultTopic topic, long sinceMs, Windows wanted, Predicate<ShardResult> receiver) {
     long[] positions;
     long[] ends;
     try (Admin admin = ProvenAdmin.of(kafka)) {

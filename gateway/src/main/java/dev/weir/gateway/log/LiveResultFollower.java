@@ -200,6 +200,7 @@ final class LiveResultFollower implements AutoCloseable {
     SnapshotTopic topic = new SnapshotTopic(rollups, origin, store, firstShards);
     Optional<DaySumsSnapshot> snapshot = topic.load(admin);
     snapshot.ifPresent(store::restore);
+    store.archive().takeNewerRollups();
     restored = snapshot.isPresent();
     sums = topic;
     if (restored) {
@@ -239,6 +240,7 @@ final class LiveResultFollower implements AutoCloseable {
     run("weir-saver", saver);
     var past = new KafkaPastResults(kafka, store.shards(), readers, new CpuShare(rebuildCpus));
     run("weir-gaps", new GapSearches(store, past));
+    run("weir-expiry", new ExpiryWatch(kafka, store, readers, new CpuShare(rebuildCpus), clock));
     run("weir-runs", this::mergeRuns);
   }
 

@@ -5,8 +5,8 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.store.PastResults;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.RollupGaps;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.batch.FetchedBatch;
@@ -45,10 +45,10 @@ final class ResultReaderFactory {
     return new ResultReaderFactory(store, history, (query, positionMs, endMs) -> endMs > timeMs);
   }
 
-  /** Its readers may leave out the windows that are in no gap. */
-  ResultReaderFactory wanting(RollupGaps gaps) {
+  /** Its readers may leave out all other windows. */
+  ResultReaderFactory wanting(PastResults.Windows some) {
     return new ResultReaderFactory(
-        store, history, (query, positionMs, endMs) -> gaps.has(query, positionMs));
+        store, history, (query, positionMs, endMs) -> some.has(query, positionMs));
   }
 
   CommittedResultReader open(

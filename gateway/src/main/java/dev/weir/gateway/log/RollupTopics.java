@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -87,20 +88,34 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
       long start = reader.start(index);
       long end = reader.end(index);
       boolean continues = start == indexStart && end >= indexEnd;
-      List<SavedPeriod> found = new ArrayList<>();
+      List<Optional<SavedPeriod>> records = new ArrayList<>();
       reader.readRange(
           index,
           continues ? indexEnd : start,
           end,
-          mending(record -> SavedPeriod.parse(record.value(), jobId).ifPresent(found::add)));
+          mending(record -> records.add(SavedPeriod.parse(record.value(), jobId))));
+      List<SavedPeriod> found = records.stream().flatMap(Optional::stream).toList();
       if (continues) {
         found.forEach(archive::note);
       } else {
-        archive.replaceIndex(found);
+        // Once an entry is damaged, it is no longer true that all before some time is saved.
+        boolean isWhole = records.size() == end - start;
+        archive.replaceIndex(
+            found.stream().filter(each -> isWhole || !each.isOfNoQuery()).toList());
       }
       indexStart = start;
       indexEnd = end;
-      return has(reader, SavedPart.Tier.QUARTERS);
+      if (!has(reader, SavedPart.Tier.QUARTERS)) {
+        indexStart = -1;
+        return false;
+      }
+      List<SavedPart> parts = found.stream().flatMap(each -> each.parts().stream()).toList();
+      for (SavedPart.Tier tier : List.of(SavedPart.Tier.QUARTERS, SavedPart.Tier.DAYS)) {
+        // What has expired is made again only once, or a topic with a low cap would never rest.
+        long first = continues ? 0 : reader.start(partitionOf(tier));
+        archive.noteGone(LostParts.of(tier, first, reader.end(partitionOf(tier)), parts));
+      }
+      return true;
     }
   }
 

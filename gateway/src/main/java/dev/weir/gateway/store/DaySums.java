@@ -222,8 +222,35 @@ final class DaySums {
   /** Whether it knows of anything that no durable rollup has, even if it had no room for sums. */
   boolean isUnsaved(QuarterHourSums period) {
     QuarterSummary own = period.summary();
-    return isMoved(own.startMs())
-        || saved.quarter(own.startMs()).filter(its -> its.progress() >= own.progress()).isEmpty();
+    long more = own.progress() - saved.progressOf(own.startMs());
+    return isMoved(own.startMs()) || more > 0 || (more == 0 && saved.isGone(own.startMs()));
+  }
+
+  /**
+   * Whether an old quarter's rollup is gone from Kafka, and has not yet been made again in full.
+   */
+  boolean isLost(long startMs) {
+    return isOld(startMs)
+        && saved.isGone(startMs)
+        && held(startMs).map(its -> its.summary().progress()).orElse(0L)
+            < saved.progressOf(startMs);
+  }
+
+  /** A period that is held, and fit to answer from. */
+  Optional<QuarterHourSums> usable(long startMs) {
+    return held(startMs).filter(any -> !isLost(startMs));
+  }
+
+  /** The rollups that have more than the periods that it holds. */
+  Stream<SavedPeriod> savedAhead() {
+    return byStart.values().stream()
+        .map(QuarterHourSums::summary)
+        .flatMap(
+            own ->
+                saved
+                    .quarter(own.startMs())
+                    .filter(its -> its.progress() > own.progress())
+                    .stream());
   }
 
   /** The oldest first. */
@@ -243,7 +270,8 @@ final class DaySums {
     boolean isLoss = false;
     for (long startMs : List.copyOf(byStart.headMap(oldestRecentMs()).keySet())) {
       boolean isNeeded =
-          revivedAtMs.containsKey(startMs) || (willBeSaved && isUnsaved(period(startMs)));
+          revivedAtMs.containsKey(startMs)
+              || (willBeSaved && (isUnsaved(period(startMs)) || isLost(startMs)));
       if (!isNeeded) {
         isLoss |= letGo(startMs);
       }
@@ -303,9 +331,11 @@ final class DaySums {
     long firstMs = QuarterHourSums.startOf(fromMs);
     return Stream.concat(
             saved.quarters().subMap(firstMs, toMs).values().stream()
-                .filter(period -> !byStart.containsKey(period.startMs()))
+                .filter(period -> usable(period.startMs()).isEmpty())
                 .map(period -> period.summary().orElseThrow()),
-            byStart.subMap(firstMs, toMs).values().stream().map(QuarterHourSums::summary))
+            byStart.subMap(firstMs, toMs).values().stream()
+                .map(QuarterHourSums::summary)
+                .filter(summary -> !isLost(summary.startMs())))
         .filter(summary -> summary.overlaps(fromMs, toMs))
         .sorted(Comparator.comparingLong(QuarterSummary::firstMs))
         .toList();

@@ -35,15 +35,17 @@ public final class GapFiller {
   /** Another search is still due afterwards, if the store had no room for all that was found. */
   public void search() {
     long losses = store.archive().losses();
-    long savedBeforeMs = store.archive().savedBeforeMs();
+    // Queries' windows are not quite in the order of their positions.
+    long oldestMs =
+        past.first(0, any -> true).map(ShardResult::positionMs).orElse(Long.MAX_VALUE)
+            - store.horizonMs();
     for (ResultTopic topic :
         List.of(ResultTopic.RESULTS, ResultTopic.RECOUNTS, ResultTopic.CORRECTIONS)) {
       Pass pass;
       do {
-        pass = new Pass(topic);
-        if (pass.gaps.firstMs() < Long.MAX_VALUE) {
-          // Nothing is written about a window before it starts.
-          past.read(topic, Math.max(pass.gaps.firstMs(), savedBeforeMs), pass.gaps, pass::take);
+        pass = new Pass(topic, oldestMs);
+        if (pass.gaps.sinceMs() < Long.MAX_VALUE) {
+          past.read(topic, pass.gaps.sinceMs(), pass.gaps, pass::take);
         }
       } while (pass.skipsAhead);
     }
@@ -53,13 +55,15 @@ public final class GapFiller {
   /** Reads one topic, until it ends or the next gap is yet to come. */
   private final class Pass {
     private final ResultTopic topic;
+    private final long oldestMs;
     private final RollupGaps gaps;
     private int addedSinceLook;
     private boolean skipsAhead;
 
-    Pass(ResultTopic topic) {
+    Pass(ResultTopic topic, long oldestMs) {
+      this.oldestMs = oldestMs;
       this.topic = topic;
-      gaps = store.gapsIn(topic);
+      gaps = store.gapsIn(topic, oldestMs);
     }
 
     boolean take(ShardResult result) {
@@ -69,7 +73,8 @@ public final class GapFiller {
         if (++addedSinceLook == RESULTS_PER_LOOK || !gaps.has(query, result.summary().endMs())) {
           addedSinceLook = 0;
           skipsAhead =
-              store.gapsIn(topic).firstMs() > Math.max(gaps.firstMs(), result.committedMs());
+              store.gapsIn(topic, oldestMs).sinceMs()
+                  > Math.max(gaps.sinceMs(), result.committedMs());
           while (store.oldUnsavedQuarters() > MOST_UNSAVED_QUARTERS) {
             awaitWriter.run();
           }

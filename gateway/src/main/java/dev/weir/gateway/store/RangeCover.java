@@ -132,7 +132,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
     var id = new WholePeriod.Id(startMs, QuarterHourSums.LENGTH_MS, quarter.progress());
     boolean isSettled = periods().isOld(startMs) || isFullAndExact(quarter);
     return periods()
-        .held(startMs)
+        .usable(startMs)
         .filter(QuarterHourSums::hasSums)
         .map(held -> new WholePeriod(id, isSettled, held.rollups(), null))
         .or(

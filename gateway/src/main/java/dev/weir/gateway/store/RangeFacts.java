@@ -41,7 +41,7 @@ record RangeFacts(
   /** Empty if Kafka has only its summary. */
   Optional<QuarterHourSums> inDetail(QuarterSummary quarter) {
     Optional<SavedPeriod> saved = periods.toRevive(quarter.startMs());
-    Optional<QuarterHourSums> held = periods.held(quarter.startMs());
+    Optional<QuarterHourSums> held = periods.usable(quarter.startMs());
     if (held.isEmpty() && saved.isPresent()) {
       throw archive.mustRevive(saved.get());
     }

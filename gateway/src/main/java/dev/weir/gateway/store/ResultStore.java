@@ -267,8 +267,8 @@ public final class ResultStore {
     }
   }
 
-  synchronized RollupGaps gapsIn(ResultTopic topic) {
-    return new RollupGaps(catalog.totalled(), topic);
+  synchronized RollupGaps gapsIn(ResultTopic topic, long oldestMs) {
+    return new RollupGaps(this, topic, oldestMs);
   }
 
   /** How many quarters' sums it holds only because they are not saved yet. */

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ public final class RollupArchive {
   private volatile RollupLog log;
   private volatile boolean isWritten;
   private volatile boolean expectsSearch;
+  private volatile Optional<ExpiringResults> expiring = Optional.empty();
   private long cachedBytes;
   private long resumeMs;
   private volatile long savedBeforeMs;
@@ -96,6 +98,14 @@ public final class RollupArchive {
     return expectsSearch && isWritten;
   }
 
+  public void setExpiring(Optional<ExpiringResults> found) {
+    expiring = found;
+  }
+
+  public Optional<ExpiringResults> expiring() {
+    return expiring;
+  }
+
   /** See {@link SavedPeriod#allBefore}. It is 0 if the index does not say. */
   long savedBeforeMs() {
     return savedBeforeMs;
@@ -121,6 +131,17 @@ public final class RollupArchive {
               (atMs, its) ->
                   store.catalog().shortWindows().note(history.rules(), atMs, its.before()));
       store.totals().forgetSpans();
+    }
+  }
+
+  /** Notes which parts Kafka no longer has. */
+  public void noteGone(Predicate<SavedPart> isGone) {
+    synchronized (store) {
+      for (QueryResultHistory history : store.catalog().totalled()) {
+        if (history.periods().saved().markGone(isGone)) {
+          noteLoss();
+        }
+      }
     }
   }
 
@@ -182,6 +203,25 @@ public final class RollupArchive {
     if (saved.isPresent()) {
       throw mustRevive(saved.get());
     }
+  }
+
+  /**
+   * Reads back each quarter whose rollup has more than a snapshot gave, since the log may no longer
+   * have the rest. Call it before any result is added.
+   */
+  public void takeNewerRollups() {
+    List<SavedPeriod> newer;
+    synchronized (store) {
+      newer =
+          store.catalog().totalled().stream().flatMap(each -> each.periods().savedAhead()).toList();
+    }
+    readParts(newer, this::parseQuarter)
+        .forEach(
+            (quarter, sums) -> {
+              synchronized (store) {
+                sums.forEach(periodsOf(quarter.query())::put);
+              }
+            });
   }
 
   UnanswerableException mustRevive(SavedPeriod quarter) {
@@ -304,8 +344,8 @@ public final class RollupArchive {
       for (SavedPeriod period : periods) {
         if (parsed.keySet().containsAll(period.parts())) {
           whole.put(period, period.parts().stream().map(parsed::get).toList());
-        } else {
-          periodsOf(period.query()).saved().markGone(period);
+        } else if (periodsOf(period.query()).saved().markGone(period)) {
+          noteLoss();
         }
       }
     }

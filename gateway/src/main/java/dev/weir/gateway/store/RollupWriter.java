@@ -55,6 +55,7 @@ public final class RollupWriter {
 
   private record Day(TotalsRules rules, long startMs) {}
 
+  /** If it found the day too large, it has the day's progress then, and otherwise 0. */
   private record Attempt(long atMs, long progress) {}
 
   private final ResultStore store;
@@ -202,7 +203,8 @@ public final class RollupWriter {
         return;
       }
     }
-    if (Stream.of(ResultTopic.values()).anyMatch(each -> store.gapsIn(each).firstMs() < beforeMs)) {
+    if (Stream.of(ResultTopic.values())
+        .anyMatch(each -> store.gapsIn(each, beforeMs).firstMs() < beforeMs)) {
       index(SavedPeriod.allBefore(beforeMs));
     }
     markedMs = beforeMs;
@@ -221,13 +223,16 @@ public final class RollupWriter {
     }
     try {
       save(next.getKey(), next.getValue());
+      attempts.put(next.getKey(), new Attempt(nowMs(), 0));
     } catch (UnanswerableException e) {
       LOG.warn(
           "There is no rollup of the day from {}: {}",
           Instant.ofEpochMilli(next.getKey().startMs),
           e.getMessage());
+      boolean isTooLarge = e.why() == UnanswerableException.Why.TOO_LARGE;
+      attempts.put(
+          next.getKey(), new Attempt(nowMs(), isTooLarge ? progressOf(next.getValue()) : 0));
     }
-    attempts.put(next.getKey(), new Attempt(nowMs(), progressOf(next.getValue())));
     return true;
   }
 

@@ -46,7 +46,7 @@ public final class SavedPeriod {
     return new SavedPeriod("", timeMs, List.of(), Optional.empty(), 0);
   }
 
-  boolean isOfNoQuery() {
+  public boolean isOfNoQuery() {
     return query.isEmpty();
   }
 
@@ -58,7 +58,7 @@ public final class SavedPeriod {
     return startMs;
   }
 
-  List<SavedPart> parts() {
+  public List<SavedPart> parts() {
     return parts;
   }
 

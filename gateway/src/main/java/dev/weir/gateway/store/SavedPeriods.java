@@ -6,6 +6,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The best {@link SavedPeriod}s of one version of a query. Guarded by the {@link ResultStore}. */
 final class SavedPeriods {
@@ -21,7 +23,9 @@ final class SavedPeriods {
     SavedPeriod known = tier.get(period.startMs());
     if (known == null || known.progress() <= period.progress()) {
       tier.put(period.startMs(), period);
-      gone.remove(known);
+      if (gone.remove(known) && known.parts().equals(period.parts())) {
+        gone.add(period); // A writer reads its own entries back.
+      }
     }
   }
 
@@ -31,8 +35,26 @@ final class SavedPeriods {
     gone.clear();
   }
 
-  void markGone(SavedPeriod period) {
-    gone.add(period);
+  /** Says whether that is news. */
+  boolean markGone(SavedPeriod period) {
+    return gone.add(period);
+  }
+
+  /** The same for each that has such a part. */
+  boolean markGone(Predicate<SavedPart> isGone) {
+    return gone.addAll(
+        Stream.concat(quarters.values().stream(), days.values().stream())
+            .filter(period -> period.parts().stream().anyMatch(isGone))
+            .toList());
+  }
+
+  boolean isGone(long quarterMs) {
+    return gone.contains(quarters.get(quarterMs));
+  }
+
+  /** That of a quarter, even if its parts are gone, or 0. */
+  long progressOf(long quarterMs) {
+    return quarters.containsKey(quarterMs) ? quarters.get(quarterMs).progress() : 0;
   }
 
   /** By their starts, whether or not their parts are gone. */

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Whatever Kafka still has gets into the rollups, whichever gateway left it out. */
@@ -95,6 +97,84 @@ class RollupGapsTest {
     assertThat(full.spend(0, DAY)).isNotEqualTo(truth(0, DAY));
     SimulatedGateway.large(job).work();
     job.assertRollupsHave(0, DAY);
+  }
+
+  @Test
+  void quartersThatKafkaLostAreMadeAgainWithTheirRecountsAsFarBackAsResultsGo() {
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    for (int day = 0; day < 9; day++) {
+      job.publish(DAY, nth -> nth % DAY == 7);
+      job.recount(day * DAY + 7);
+      gateway.work();
+    }
+    job.publish(HOUR + 2);
+    job.rollups.expire(SavedPart.Tier.QUARTERS);
+    gateway.save();
+    gateway.store.archive().noteGone(part -> part.tier() == SavedPart.Tier.QUARTERS);
+    gateway.work();
+    assertThat(gateway.spend(0, 9 * DAY)).isEqualTo(truth(0, 9 * DAY));
+    job.assertRollupsHave(0, 9 * DAY);
+    job.rollups.expire(SavedPart.Tier.DAYS);
+    job.assertRollupsHave(2 * DAY + HOUR + QUARTER, 9 * DAY);
+  }
+
+  @Test
+  void aQuarterThatIsFoundDamagedIsMadeAgain() {
+    job.publish(3 * DAY);
+    SimulatedGateway.large(job).work();
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    gateway.work();
+    job.rollups.expire(SavedPart.Tier.QUARTERS);
+    assertThatThrownBy(() -> gateway.spend(0, QUARTER)).hasMessageContaining("no longer has");
+    gateway.work();
+    job.assertRollupsHave(0, QUARTER);
+  }
+
+  @Test
+  void aDayIsSavedAgainForItsLastRecountThoughNothingFollows() {
+    job.publish(DAY + HOUR, nth -> nth == 7);
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    gateway.work();
+    job.recount(7);
+    gateway.work();
+    job.pause(QUARTER);
+    gateway.work();
+    job.rollups.expire(SavedPart.Tier.QUARTERS);
+    job.assertRollupsHave(0, DAY);
+  }
+
+  @Test
+  void onlyOldResultsThatKafkaHasAndNoRollupHasAreCalledUnsaved() {
+    job.publish(2 * DAY);
+    assertThat(oldestUnsavedMs()).isEmpty();
+    job.publish(2 * DAY);
+    assertThat(oldestUnsavedMs()).contains(SimulatedJob.timeOf(0));
+    job.publish(4 * DAY + 1);
+    assertThat(oldestUnsavedMs()).contains(SimulatedJob.timeOf(DAY));
+    job.pause(HOUR);
+    SimulatedGateway.large(job).work();
+    assertThat(oldestUnsavedMs()).isEmpty();
+    job.pause(5 * DAY);
+    assertThat(oldestUnsavedMs()).isEmpty();
+  }
+
+  private Optional<Long> oldestUnsavedMs() {
+    return new UnsavedResults(
+            SimulatedGateway.large(job).store, job, job.nowMs() - 3 * SavedPeriod.DAY_MS)
+        .oldest()
+        .map(ShardResult::positionMs);
+  }
+
+  @Test
+  void anOlderSnapshotDoesNotHideARollup() {
+    job.publish(QUARTER - 2);
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    Optional<DaySumsSnapshot> older = gateway.writer.snapshot();
+    job.publish(2 * QUARTER);
+    gateway.work();
+    job.snapshot = older;
+    job.delete(ResultTopic.RESULTS);
+    assertThat(SimulatedGateway.large(job).spend(0, QUARTER)).isEqualTo(truth(0, QUARTER));
   }
 
   @Test

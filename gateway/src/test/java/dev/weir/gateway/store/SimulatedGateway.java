@@ -3,6 +3,7 @@ package dev.weir.gateway.store;
 import static dev.weir.gateway.store.SimulatedJob.JOB;
 import static dev.weir.gateway.store.SimulatedJob.SHARDS;
 import static dev.weir.gateway.store.SimulatedJob.timeOf;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.ResultTopic;
@@ -10,6 +11,7 @@ import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.table.DiskCache;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** A real store, writer and gap filler, which a test steps in place of a gateway's threads. */
@@ -31,6 +33,7 @@ final class SimulatedGateway {
     writer = new RollupWriter(store, job.rollups);
     filler = new GapFiller(store, job, writer::saveQuarters);
     job.snapshot.ifPresent(store::restore);
+    store.archive().takeNewerRollups();
     long sinceMs = Math.min(job.nowMs() - store.horizonMs(), store.archive().resumeMs());
     read(each -> each.committedMs() >= sinceMs);
     store.loaded(ResultsCursor.start(SHARDS), 0);
@@ -84,6 +87,19 @@ final class SimulatedGateway {
   void stop() {
     writer.finish();
     save();
+  }
+
+  /** What a bill takes from the rollups, which must be all of its range. */
+  double bill(int from, int to) {
+    var query = JOB.queries().get(0);
+    var spend = List.of(query.measures().get(0).numerator());
+    var range = new ExactSums.Stretch(timeOf(from), timeOf(to));
+    ExactSums sums = OldData.readFor(() -> new ExactSums(store, query, spend, range));
+    while (OldData.readFor(sums::addMore)) {}
+    double[] total = {0};
+    assertThat(sums.gaps()).isEmpty();
+    assertThat(sums.forEachGroup((group, units, sketches) -> total[0] += units[0])).isTrue();
+    return total[0];
   }
 
   ServedBound spend(int from, int to) {

@@ -114,7 +114,7 @@ final class SimulatedJob implements PastResults, EvictedRowReader {
 
   @Override
   public void read(
-      ResultTopic topic, long sinceMs, RollupGaps wanted, Predicate<ShardResult> receiver) {
+      ResultTopic topic, long sinceMs, Windows wanted, Predicate<ShardResult> receiver) {
     for (ShardResult each : from(0, topic)) {
       if (each.committedMs() >= sinceMs && !receiver.test(each)) {
         return;

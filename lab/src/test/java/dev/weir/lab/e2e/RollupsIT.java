@@ -6,11 +6,13 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.gateway.Gateway;
+import dev.weir.gateway.log.ExpiryWatch;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.subscribers.SyntheticResults;
 import dev.weir.query.JobFile;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Durable rollups on a real broker, over more time than a gateway holds. */
 class RollupsIT {
@@ -31,7 +34,8 @@ class RollupsIT {
   private static final int SAMPLED = 1234;
 
   private final KafkaSettings kafka = SharedKafka.get().settings();
-  private final Job job = JobFile.parse(JobFile.defaultText() + "\nnamespace: rolled\n");
+  private final Job job =
+      JobFile.parse(JobFile.defaultText() + "\nnamespace: rolled" + System.nanoTime() + "\n");
   private final TopicNames topics = new TopicNames(job.namespace());
   private final long firstMs = (System.currentTimeMillis() / 86_400_000 - 3) * 86_400_000;
 
@@ -81,6 +85,67 @@ class RollupsIT {
     }
   }
 
+  @Test
+  void quartersAreSavedAgainAfterTheirTopicIsMadeAgainOrCutShort() throws Exception {
+    SavedSumsIT.createTopics(kafka, topics);
+    var quarters = new TopicPartition(topics.quarterHours(), 0);
+    int parts = 4 * SHARDS;
+    try (Admin admin = kafka.admin();
+        var results = new SyntheticResults(kafka, topics.results(), SHARDS, 1)) {
+      create(admin, topics.rollups());
+      create(admin, topics.quarterHours());
+      IntStream.range(0, 360).forEach(nth -> results.append(startMs(nth), true));
+      results.write(startMs(3 * DAY - 90), true);
+      results.commit();
+      try (Gateway first = start()) {
+        awaitHour(first);
+        awaitADaySavedAfter(0);
+        admin.deleteTopics(List.of(topics.quarterHours())).all().get();
+        create(admin, topics.quarterHours());
+        await().atMost(Site.PATIENCE).ignoreExceptions().until(() -> endOf(quarters) >= parts);
+      }
+      long end = endOf(quarters);
+      admin.deleteRecords(Map.of(quarters, RecordsToDelete.beforeOffset(end))).all().get();
+      try (Gateway next = start()) {
+        await().atMost(Site.PATIENCE).until(() -> endOf(quarters) >= end + parts);
+        awaitHour(next);
+      }
+    }
+  }
+
+  @Test
+  void resultsThatNoGatewayHasSavedAreFoundOnceHalfOfTheirRetentionIsOver(@TempDir Path folder)
+      throws Exception {
+    try (Site site = new Site(folder)) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      long nowMs = System.currentTimeMillis();
+      long dayMs = DAY * WINDOW_MS;
+      assertThat(ExpiryWatch.lookOnce(site.kafka(), site.topics(), nowMs + 3 * dayMs)).isEmpty();
+      assertThat(
+              ExpiryWatch.lookOnce(site.kafka(), site.topics(), nowMs + 4 * dayMs)
+                  .orElseThrow()
+                  .expiresAtMs())
+          .isBetween(nowMs + 7 * dayMs - Site.PATIENCE.toMillis(), nowMs + 7 * dayMs);
+    }
+  }
+
+  private static void create(Admin admin, String topic) {
+    await()
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get());
+  }
+
+  /** All but its first quarter, so that no day's rollup will do. */
+  private void awaitHour(Gateway gateway) {
+    GatewayIT.awaitAnswer(
+        gateway.port(),
+        "totals?from=%d&to=%d".formatted(startMs(90), startMs(360)),
+        hour -> hour.path("exact_windows").asInt() == 270);
+  }
+
   private void awaitADaySavedAfter(long offset) {
     await()
         .atMost(Site.PATIENCE)
@@ -89,8 +154,12 @@ class RollupsIT {
   }
 
   private long endOfDays() {
+    return endOf(new TopicPartition(topics.rollups(), 1));
+  }
+
+  private long endOf(TopicPartition partition) {
     try (TopicReader reader = new TopicReader(kafka)) {
-      return reader.end(new TopicPartition(topics.rollups(), 1));
+      return reader.end(partition);
     }
   }
 
