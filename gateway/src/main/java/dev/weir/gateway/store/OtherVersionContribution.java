@@ -30,6 +30,7 @@ final class OtherVersionContribution implements ShardContribution {
 
   private final ShardContribution piece;
   private final TotalsRules own;
+  private final TotalsRules total;
 
   /** One for each slot of the version that was asked about. */
   private final List<SlotSource> sources;
@@ -37,29 +38,53 @@ final class OtherVersionContribution implements ShardContribution {
   private final boolean isSureEnough;
 
   private OtherVersionContribution(
-      ShardContribution piece, TotalsRules own, List<SlotSource> sources, boolean isSureEnough) {
+      ShardContribution piece,
+      TotalsRules own,
+      TotalsRules total,
+      List<SlotSource> sources,
+      boolean isSureEnough) {
     this.piece = piece;
     this.own = own;
+    this.total = total;
     this.sources = sources;
     this.isSureEnough = isSureEnough;
   }
 
-  /** Turns the pieces of one version into those of another. */
+  /** A total may be negative if any of its versions' sums may be. */
+  static TotalsRules rulesFor(List<QueryResultHistory> versions, QueryResultHistory to) {
+    return to.rules()
+        .signedAlsoIn(
+            slot ->
+                versions.stream().anyMatch(from -> !from.equals(to) && isSigned(from, to, slot)));
+  }
+
+  private static boolean isSigned(QueryResultHistory from, QueryResultHistory to, int slot) {
+    SlotSource source = SlotSource.best(from, to, slot);
+    return source.isSame() && from.rules().isSigned(source.slot());
+  }
+
+  /** Turns the pieces of one version into those of another, given the total's {@link #rulesFor}. */
   static UnaryOperator<ShardContribution> converter(
-      QueryResultHistory from, QueryResultHistory to) {
+      QueryResultHistory from, QueryResultHistory to, TotalsRules total) {
     List<SlotSource> sources =
         IntStream.range(0, to.rules().slots()).mapToObj(s -> SlotSource.best(from, to, s)).toList();
     int[] same = sameSlots(sources);
     if (from.isMisread()) {
-      return piece -> new OtherVersionContribution(piece, from.rules(), sources, false);
+      return piece -> new OtherVersionContribution(piece, from.rules(), total, sources, false);
     }
     boolean isSureEnough = from.isAsSureAs(to);
-    if (isSureEnough && Arrays.equals(same, IntStream.range(0, from.rules().slots()).toArray())) {
+    if (isSureEnough
+        && Arrays.equals(same, IntStream.range(0, from.rules().slots()).toArray())
+        && IntStream.of(same).allMatch(slot -> from.rules().addsLike(total, slot))) {
       return UnaryOperator.identity();
     }
     return piece ->
         new OtherVersionContribution(
-            piece, from.rules(), sources, isSureEnough || piece.certainty() == Certainty.EXACT);
+            piece,
+            from.rules(),
+            total,
+            sources,
+            isSureEnough || piece.certainty() == Certainty.EXACT);
   }
 
   private static int[] sameSlots(List<SlotSource> sources) {
@@ -88,16 +113,20 @@ final class OtherVersionContribution implements ShardContribution {
 
   private void addMeasure(double[] sums, int slot, double[] ownSums) {
     int source = sources.get(slot).slot();
+    ServedBound stated = own.sum(ownSums, source);
+    Bound term =
+        isSureEnough || stated.isNull()
+            ? stated.inCore()
+            : new Bound(stated.estimate(), 0, stated.high());
     if (isMisread() && own.isSigned(source)) {
-      double estimate = own.sum(ownSums, source).orZero().estimate();
+      double estimate = stated.orZero().estimate();
       BoundAccumulator.addSigned(
           sums, slot, new Bound(estimate, Bound.NO_LOW, Double.POSITIVE_INFINITY));
-    } else if (isSureEnough || own.isSigned(source)) {
+    } else if (total.isSigned(slot)) {
+      BoundAccumulator.addSigned(sums, slot, own.isSigned(source) ? stated.inCore() : term);
+    } else if (isSureEnough && stated.orZero().estimate() < own.exactBelow(source)) {
       BoundAccumulator.addMeasure(sums, slot, ownSums, source);
     } else {
-      ServedBound stated = own.sum(ownSums, source);
-      Bound term =
-          stated.isNull() ? Bound.UNDEFINED : new Bound(stated.estimate(), 0, stated.high());
       BoundAccumulator.add(sums, slot, term, BoundAccumulator.Kind.WORST_CASE, Double.NaN);
     }
   }
@@ -143,7 +172,7 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   private ShardContribution around(ShardContribution other) {
-    return new OtherVersionContribution(other, own, sources, isSureEnough);
+    return new OtherVersionContribution(other, own, total, sources, isSureEnough);
   }
 
   @Override

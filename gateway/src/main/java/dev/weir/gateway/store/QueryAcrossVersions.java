@@ -10,6 +10,7 @@ import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.totals.RangeContributions;
 import dev.weir.gateway.totals.ShardContribution;
+import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.gateway.totals.UnusedEvents;
 import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.ArrayList;
@@ -247,15 +248,19 @@ final class QueryAcrossVersions {
 
   /** Covers each range between some window boundaries, in the measures of one version. */
   List<RangeContributions> spans(QueryResultHistory as, List<Long> boundsMs, Rows rows) {
+    List<Part> parts = parts(boundsMs.get(0), boundsMs.get(boundsMs.size() - 1));
+    TotalsRules rules =
+        OtherVersionContribution.rulesFor(parts.stream().map(Part::history).toList(), as);
     List<RangeContributions> spans =
-        boundsMs.stream().skip(1).map(any -> new RangeContributions(as.rules())).toList();
-    for (Part part : parts(boundsMs.get(0), boundsMs.get(boundsMs.size() - 1))) {
+        boundsMs.stream().skip(1).map(any -> new RangeContributions(rules)).toList();
+    for (Part part : parts) {
       QueryResultHistory history = part.history;
       List<Long> within =
           boundsMs.stream().map(ms -> Math.max(part.fromMs, Math.min(part.toMs, ms))).toList();
       List<RangeContributions> own =
           history.cover().spans(within, wanted -> rows.at(history, wanted));
-      UnaryOperator<ShardContribution> convert = OtherVersionContribution.converter(history, as);
+      UnaryOperator<ShardContribution> convert =
+          OtherVersionContribution.converter(history, as, rules);
       for (int index = 0; index < spans.size(); index++) {
         spans.get(index).addAll(own.get(index), convert);
         if (history.isMisread()) {

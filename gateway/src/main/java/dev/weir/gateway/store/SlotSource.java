@@ -37,13 +37,12 @@ record SlotSource(int slot, boolean isSame, double multiple) {
       boolean isSame = theirs.numerator().kind() == ours.numerator().kind() && known.equals(wanted);
       return isSame ? new SlotSource(source, true, 1) : NONE;
     }
-    boolean isSigned = from.rules().isSigned(source);
-    // Undoing a scale can round a sum, which only a total with a scale allows for.
-    boolean isAsPrecise = theirs.scale() == 1 || ours.scale() != 1;
-    if (known.equals(wanted) && isSigned == to.rules().isSigned(slot) && isAsPrecise) {
+    if (known.equals(wanted)) {
       return new SlotSource(source, true, 1);
     }
-    if (isSigned || to.rules().isSigned(slot) || !known.takesEveryEventOf(wanted)) {
+    if (from.rules().isSigned(source)
+        || to.rules().isSigned(slot)
+        || !known.takesEveryEventOf(wanted)) {
       return NONE;
     }
     if (known.field().equals(wanted.field())) {

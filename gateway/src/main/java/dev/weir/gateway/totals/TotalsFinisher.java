@@ -118,8 +118,10 @@ final class TotalsFinisher {
       int index = totalled.indexOf(rules.measure(slot));
       ServedBound own = bounds.get(index);
       double most = whole.bounds().get(index).high();
+      // Not by the rules, since the sum may have been signed earlier in the range.
+      boolean onlyGrows = pace.containsKey(rules.measure(slot).name());
       // A limit that the part's own figures contradict is the one that missed.
-      if (rules.limitsParts(slot) && own.estimate() < most && most < own.high()) {
+      if (onlyGrows && own.estimate() < most && most < own.high()) {
         bounds.set(index, new ServedBound(own.estimate(), own.low(), most));
         pace.merge(rules.measure(slot).name(), most, Math::min);
       }

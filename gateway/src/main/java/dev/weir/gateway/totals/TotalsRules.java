@@ -23,6 +23,7 @@ import dev.weir.gateway.row.WindowResult;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class TotalsRules {
 
   private final String key;
   private final Job job;
+  private final int jobVersion;
   private final long jobStartMs;
   private final long changedMs;
   private final Query query;
@@ -71,7 +73,20 @@ public final class TotalsRules {
   }
 
   public TotalsRules(Job job, Query query, int jobVersion, long firstWindowMs) {
+    this(job, query, jobVersion, firstWindowMs, slot -> false);
+  }
+
+  /** The same, for a total to which other versions may give negative terms in some slots. */
+  public TotalsRules signedAlsoIn(IntPredicate slots) {
+    return IntStream.range(0, slots()).filter(slots).allMatch(this::isSigned)
+        ? this
+        : new TotalsRules(job, query, jobVersion, Math.max(jobStartMs, changedMs), slots);
+  }
+
+  private TotalsRules(
+      Job job, Query query, int jobVersion, long firstWindowMs, IntPredicate isAlsoSigned) {
     this.job = job;
+    this.jobVersion = jobVersion;
     jobStartMs = jobVersion == 1 ? firstWindowMs : 0;
     changedMs = jobVersion == 1 ? 0 : firstWindowMs;
     key = key(query.name(), jobVersion);
@@ -91,7 +106,8 @@ public final class TotalsRules {
     scales = bySlot(slot -> measure(slot).scale());
     signed = new boolean[measureOfSlot.length];
     for (int slot = 0; slot < signed.length; slot++) {
-      signed[slot] = !sketches.has(slot) && job.isSigned(measure(slot));
+      signed[slot] =
+          !sketches.has(slot) && (job.isSigned(measure(slot)) || isAlsoSigned.test(slot));
     }
     subsets = SourceSubset.allOf(job, query);
     totalled =
@@ -407,8 +423,17 @@ public final class TotalsRules {
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
+  public double exactBelow(int slot) {
+    return measure(slot).scale() == 1 ? 0x1p53 : 0x1p50;
+  }
+
+  /** Whether a slot's sums can be added to those of other rules as they are. */
+  public boolean addsLike(TotalsRules other, int slot) {
+    return signed[slot] == other.signed[slot] && exactBelow(slot) >= other.exactBelow(slot);
+  }
+
   public ServedBound sum(double[] sums, int slot) {
-    double exactBelow = measure(slot).scale() == 1 ? 0x1p53 : 0x1p50;
+    double exactBelow = exactBelow(slot);
     return ServedBound.of(
         signed[slot]
             ? BoundAccumulator.signedBound(sums, slot, exactBelow)
