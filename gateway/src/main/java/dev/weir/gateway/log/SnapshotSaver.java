@@ -104,9 +104,10 @@ final class SnapshotSaver implements RetryingThread.Work {
 
   private void saveAll() throws InterruptedException {
     dueAtMs = BatchFollower.nowMs() + LOOK_EVERY_MS;
+    long revision = store.revision();
     boolean isWritten = saveQuarters();
-    if (store.revision() >= dueVersion) {
-      dueVersion = store.revision() + worthSaving;
+    if (revision >= dueVersion) {
+      dueVersion = revision + worthSaving;
       writer.snapshot().ifPresent(snapshot -> snapshots.save(snapshot, worthSaving));
     }
     while (isWritten && writer.saveNextDay()) {
