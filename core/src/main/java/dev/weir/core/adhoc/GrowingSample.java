@@ -4,6 +4,8 @@ import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.GroupMap;
+import dev.weir.core.job.SourceSubset;
+import dev.weir.core.job.Sources;
 import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactGroup;
 import dev.weir.core.recount.ExactTotals;
@@ -44,31 +46,46 @@ public final class GrowingSample {
     all = empty;
   }
 
+  /** It must come before any answer, if the plan has one. */
+  public void addCensus(RoundSums census) {
+    add(census, true);
+  }
+
   public void add(RoundSums round) {
+    add(round, false);
+    rounds++;
+  }
+
+  private void add(RoundSums round, boolean isCensus) {
     if (estimates) {
       round
           .byPeriod()
           .forEach(
-              (period, sums) -> add(moments.computeIfAbsent(period, p -> new GroupMap<>()), sums));
+              (period, sums) -> sums.forEach((group, row) -> add(period, group, row, isCensus)));
     }
     all.absorb(round);
-    rounds++;
   }
 
-  private void add(
-      Map<List<String>, List<RoundMoments>> groups, Map<List<String>, ExactGroup> sums) {
-    sums.forEach(
-        (group, row) -> {
-          List<BigDecimal> values = row.values();
-          List<RoundMoments> its = groups.computeIfAbsent(group, any -> newMoments());
-          for (int i = 0; i < values.size(); i++) {
-            if (query.aggregates().get(i).isSketch()) {
-              its.get(i).add(row.drawn(i).skippedEvents()); // At even odds, its number of values.
-            } else if (values.get(i) != null) {
-              its.get(i).add(values.get(i).doubleValue());
-            }
-          }
-        });
+  private void add(AdHocQuery.Period period, List<String> group, ExactGroup row, boolean isCensus) {
+    List<RoundMoments> its =
+        moments
+            .computeIfAbsent(period, any -> new GroupMap<>())
+            .computeIfAbsent(group, any -> newMoments());
+    for (int i = 0; i < its.size(); i++) {
+      BigDecimal value = row.values().get(i);
+      Aggregate aggregate = query.aggregates().get(i);
+      if (aggregate.isSketch()) {
+        if (isCensus) {
+          its.get(i).certainValues = row.sketch(i).copy();
+        } else {
+          its.get(i).add(row.drawn(i).skippedEvents()); // At even odds, its number of values.
+        }
+      } else if (value != null && isCensus && aggregate.kind() == Aggregate.Kind.SUM) {
+        its.get(i).certain = value.doubleValue();
+      } else if (value != null) {
+        its.get(i).add(value.doubleValue());
+      }
+    }
   }
 
   private List<RoundMoments> newMoments() {
@@ -96,7 +113,7 @@ public final class GrowingSample {
             List<Bound> ofUnseen = new ArrayList<>(unseen);
             for (int i = 0; i < bounds.size(); i++) {
               if (query.aggregates().get(i).isSketch()) {
-                boundSketch(i, read.get(period), sums, ofUnseen);
+                boundSketch(i, read.get(period), groups, sums, ofUnseen);
               }
             }
             rows.put(period, query.boundedRows(sums, ofUnseen));
@@ -115,21 +132,43 @@ public final class GrowingSample {
   private void boundSketch(
       int index,
       Map<List<String>, ExactGroup> read,
+      Map<List<String>, List<RoundMoments>> groups,
       Map<List<String>, List<Bound>> bounds,
       List<Bound> ofUnseen) {
     var drawn = read.values().stream().map(row -> row.drawn(index)).toList();
-    var sketches = new RoundSketches(query, query.aggregates().get(index), sample(), drawn);
+    var sketches = new RoundSketches(query, query.aggregates().get(index), sample(index), drawn);
     ofUnseen.set(index, sketches.ofUnseenGroup(ofUnseen.get(index)));
     bounds.forEach(
         (group, its) -> {
           ExactGroup row = read.get(group);
-          its.set(index, sketches.of(row.sketch(index), row.drawn(index), its.get(index)));
+          its.set(
+              index,
+              sketches.of(
+                  row.sketch(index),
+                  row.drawn(index),
+                  groups.get(group).get(index).certainValues,
+                  its.get(index)));
         });
   }
 
-  private RoundBounds.Sample sample() {
+  private RoundBounds.Sample sample(int aggregate) {
     return new RoundBounds.Sample(
-        rounds, plan.rounds(), plan.offsets() - all.offsets(), plan.blocksInARound());
+        rounds,
+        plan.rounds(),
+        isAllInCensus(query.aggregates().get(aggregate)) ? 0 : plan.offsets() - all.offsets(),
+        plan.blocksInARound(),
+        plan.meetsEveryPartitionIn(rounds));
+  }
+
+  /** Whether only topics that were read in full can add to it. */
+  private boolean isAllInCensus(Aggregate aggregate) {
+    return SourceSubset.of(query.job(), query.sums(), aggregate)
+        .filter(
+            subset ->
+                plan.sampledPartitions()
+                    .map(query.job()::sourceOf)
+                    .noneMatch(source -> source == Sources.NONE || Sources.has(subset.sources(), source)))
+        .isPresent();
   }
 
   private RoundBounds boundsOf(int aggregate) {
@@ -138,7 +177,7 @@ public final class GrowingSample {
         query.job(),
         asked.isSketch() ? Aggregate.count(asked.filter()) : asked,
         query.confidenceOfSums(),
-        sample(),
+        sample(aggregate),
         moments.values().stream()
             .flatMap(groups -> groups.values().stream())
             .map(its -> its.get(aggregate))

@@ -22,8 +22,12 @@ import org.apache.commons.math3.distribution.TDistribution;
  */
 final class RoundBounds {
 
-  /** How much has been read. */
-  record Sample(long rounds, long ofRounds, long unreadOffsets, int blocksInARound) {
+  /**
+   * How much has been read.
+   *
+   * @param unreadOffsets at least those that could add to the aggregate
+   */
+  record Sample(long rounds, long ofRounds, long unreadOffsets, int blocksInARound, boolean meetsEveryPartition) {
     double unreadPerRead() {
       return (double) (ofRounds - rounds) / (double) rounds;
     }
@@ -64,12 +68,17 @@ final class RoundBounds {
     least = field == null ? 1 : limit(field.min());
     most = field == null ? 1 : limit(field.max());
     isWorstCase = job.bounds() == Job.Bounds.WORST_CASE;
+    long hits = groups.stream().mapToLong(group -> group.hits).sum();
     isLearned =
         !isWorstCase
             && sample.rounds() >= LEAST_EVIDENCE
-            && groups.stream().mapToLong(group -> group.hits).sum() >= LEAST_EVIDENCE;
+            && sample.meetsEveryPartition()
+            && hits + groups.stream().filter(group -> Math.abs(group.certain) > 0).count() >= LEAST_EVIDENCE;
     varianceFactor = isLearned ? varianceFactor() : Double.NaN;
     learnFrom(groups);
+    if (hits < LEAST_EVIDENCE) { // The census does not show how large an event of the rest may be.
+      largestOfRare = Math.max(largestOfRare, Math.max(-least, most));
+    }
   }
 
   private static double limit(long units) {
@@ -89,12 +98,11 @@ final class RoundBounds {
     for (RoundMoments group : groups) {
       size += group.size;
       spread += group.spread(sample.rounds());
-      double outlier = Math.max(0, group.largest - 2 * group.second);
-      outlierSquaresOfAGroup += outlier * outlier / groups.size();
-      largest = Math.max(largest, group.largest);
+      outlierSquaresOfAGroup += group.outlierSquares() / groups.size();
+      largest = Math.max(largest, group.largest());
       if (group.hits < LEAST_HITS) {
         rareHits += group.hits;
-        largestOfRare = Math.max(largestOfRare, group.largest);
+        largestOfRare = Math.max(largestOfRare, group.largest());
       }
     }
     if (rareHits < LEAST_EVIDENCE) {
@@ -125,31 +133,38 @@ final class RoundBounds {
   }
 
   private Bound ofSum(RoundMoments group) {
-    double estimate = group.sum * (1 + sample.unreadPerRead());
+    double certain = Double.isNaN(group.certain) ? 0 : group.certain;
+    double estimate = certain + group.sum * (1 + sample.unreadPerRead());
     double unread = (double) sample.unreadOffsets();
-    double low = group.sum + unread * Math.min(0, least);
-    double high = group.sum + unread * Math.max(0, most);
-    if (isLearned) {
+    boolean isRead = unread == 0;
+    double low = certain + group.sum + (isRead ? 0 : unread * Math.min(0, least));
+    double high = certain + group.sum + (isRead ? 0 : unread * Math.max(0, most));
+    if (isLearned && !isRead) {
       double reach = reachOf(group) * sample.unreadPerRead();
       double own = group.spread(sample.rounds());
-      double suggested = Math.max(own, spread * group.size / size) + outlierSquaresOfAGroup;
+      double suggested = Math.max(own, spread * shareOf(group)) + outlierSquaresOfAGroup;
       double below = least < 0 ? suggested : own;
       low = Math.max(low, estimate - constants.arm(below * varianceFactor, reach));
       high = Math.min(high, estimate + constants.arm(suggested * varianceFactor, reach));
-    } else if (!isWorstCase) {
+    } else if (!isWorstCase && !isRead) {
       low = least < 0 ? Bound.NO_LOW : low;
       high = Double.POSITIVE_INFINITY;
     }
     low = Math.floor(low);
     high = Math.max(low + 1, Math.ceil(high)); // Equal ends would say that it is exact.
-    boolean mayBeNull = !group.hasValue() && aggregate.field() != Aggregate.COUNT;
+    boolean mayBeNull =
+        !group.hasValue() && Double.isNaN(group.certain) && aggregate.field() != Aggregate.COUNT;
     return outwards(mayBeNull ? Double.NaN : Math.rint(estimate), low, high);
+  }
+
+  private double shareOf(RoundMoments group) {
+    return size == 0 ? 0 : group.size / size;
   }
 
   /** How far from the group's mean a kind of round may be, of which the sample has none. */
   private double reachOf(RoundMoments group) {
     double cap = Math.max(-least, most);
-    double itsShareOfCap = Double.isFinite(cap) ? cap * group.size / size : 0;
+    double itsShareOfCap = Double.isFinite(cap) ? cap * shareOf(group) : 0;
     if (group.hits < LEAST_HITS) {
       return Math.max(itsShareOfCap, largestOfRare);
     }

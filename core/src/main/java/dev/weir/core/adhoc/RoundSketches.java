@@ -32,22 +32,26 @@ final class RoundSketches {
   /**
    * In whole units.
    *
+   * @param ofCensus null if the census had none of its values
    * @param count the bound on the group's number of values
    */
-  Bound of(Sketch read, Sketch drawn, Bound count) {
+  Bound of(Sketch read, Sketch drawn, Sketch ofCensus, Bound count) {
     Sketch all;
-    if (query.job().bounds() == Job.Bounds.WORST_CASE) {
+    if (query.job().bounds() == Job.Bounds.WORST_CASE || sample.unreadOffsets() == 0) {
       all = read.copy();
       all.allowForMissing((double) sample.unreadOffsets());
     } else {
       all = drawn.atOdds(sample.unreadPerRead());
       runs.allowFor(all, count, size -> 0);
+      if (ofCensus != null) {
+        all.merge(ofCensus);
+      }
     }
     return query.boundOf(aggregate, all);
   }
 
   Bound ofUnseenGroup(Bound count) {
     Sketch none = SketchBounds.newSketch(aggregate.kind());
-    return of(none, none, count);
+    return of(none, none, null, count);
   }
 }

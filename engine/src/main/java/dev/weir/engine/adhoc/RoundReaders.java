@@ -30,6 +30,9 @@ public final class RoundReaders implements AutoCloseable {
   /** Twice the cores, since each waits for every fetch. Each also has buffers of some megabytes. */
   private static final int THREADS = Math.min(16, 2 * Runtime.getRuntime().availableProcessors());
 
+  /** The number of the round that reads the plan's census. */
+  private static final long CENSUS = -1;
+
   /** It notes the partitions in which it meets a producer's stamp, before its sums are given. */
   private record Round(
       long number,
@@ -46,6 +49,7 @@ public final class RoundReaders implements AutoCloseable {
   private final GrowingSample sample;
   private final Queue<Round> uncounted = new ArrayDeque<>();
   private final RangeQueue<Round> untaken;
+  private long dealt;
 
   /**
    * Starts to read.
@@ -67,22 +71,26 @@ public final class RoundReaders implements AutoCloseable {
     wantedRounds = Math.min(mostRounds, plan.rounds());
     var empty = new RoundSums(query, Decoders.of(query.job()));
     sample = new GrowingSample(query, plan, empty, estimates);
-    untaken = new RangeQueue<>(wantedRounds);
+    if (plan.census().isEmpty()) {
+      untaken = new RangeQueue<>(wantedRounds);
+    } else {
+      untaken = new RangeQueue<>(wantedRounds + 1);
+      enqueue(CENSUS, plan.census());
+    }
     deal();
     untaken.start(THREADS, this::read);
   }
 
   private void deal() {
-    while (uncounted.size() < 2 * THREADS && sample.rounds() + uncounted.size() < wantedRounds) {
-      Round round =
-          new Round(
-              sample.rounds() + uncounted.size(),
-              plan.next(),
-              new BitSet(),
-              new CompletableFuture<>());
-      uncounted.add(round);
-      untaken.add(round);
+    while (uncounted.size() < 2 * THREADS && dealt < wantedRounds) {
+      enqueue(dealt++, plan.next());
     }
+  }
+
+  private void enqueue(long number, List<OffsetStretch> blocks) {
+    Round round = new Round(number, blocks, new BitSet(), new CompletableFuture<>());
+    uncounted.add(round);
+    untaken.add(round);
   }
 
   private void read() {
@@ -91,7 +99,7 @@ public final class RoundReaders implements AutoCloseable {
       for (var next = untaken.take(); next.isPresent(); next = untaken.take()) {
         Round round = next.get();
         RoundSums sums = new RoundSums(query, decoder);
-        if (estimates) {
+        if (estimates && round.number() != CENSUS) {
           sums.beginDraw(round.number());
         }
         for (int i = 0; i < round.blocks().size() && !untaken.isStopped(); i++) {
@@ -126,8 +134,13 @@ public final class RoundReaders implements AutoCloseable {
   public void step(Duration wait) {
     CompletableFuture<RoundSums> next = uncounted.element().sums();
     if (KafkaFutures.isDoneWithin(next, wait)) {
-      uncounted.remove().ofProducers().stream().forEach(input::noteProducersStamp);
-      sample.add(next.join());
+      Round round = uncounted.remove();
+      round.ofProducers().stream().forEach(input::noteProducersStamp);
+      if (round.number() == CENSUS) {
+        sample.addCensus(next.join());
+      } else {
+        sample.add(next.join());
+      }
       deal();
     } else {
       untaken.throwIfFailed();

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdHocSampleTest {
 
@@ -46,7 +47,7 @@ class AdHocSampleTest {
   private static final int EVENTS = 200_000;
   private static final int BLOCK = 64;
 
-  /** Campaigns follow Zipf's law in all of them. */
+  /** Campaigns follow Zipf's law in all of them, but share any light partition evenly. */
   enum Traffic {
     EVEN,
     HASHED_KEYS,
@@ -54,7 +55,10 @@ class AdHocSampleTest {
     RARE_BATCHES_OF_ONE_CAMPAIGN,
     HEAVY_TAIL,
     RARE_DEAR_EVENTS,
-    CAMPAIGNS_COME_AND_GO
+    CAMPAIGNS_COME_AND_GO,
+    A_TINY_PARTITION_OF_DEAR_EVENTS,
+    LIGHT_PARTITIONS_OF_DEAR_EVENTS,
+    TOO_MANY_LIGHT_PARTITIONS_OF_DEAR_EVENTS
   }
 
   /** Events in partitions, and each campaign's true sums. */
@@ -82,6 +86,20 @@ class AdHocSampleTest {
           add(partition, campaign, price(traffic, random));
         }
       }
+      if (traffic == Traffic.A_TINY_PARTITION_OF_DEAR_EVENTS) {
+        addPartition(120, 50_000_000);
+      } else if (traffic == Traffic.LIGHT_PARTITIONS_OF_DEAR_EVENTS) {
+        // The first ones leave no room in the census for the last.
+        IntStream.range(0, 4).forEach(any -> addPartition(500, 1000));
+        addPartition(900, 50_000_000);
+      } else if (traffic == Traffic.TOO_MANY_LIGHT_PARTITIONS_OF_DEAR_EVENTS) {
+        IntStream.range(0, 8).forEach(any -> addPartition(600, 50_000_000));
+      }
+    }
+
+    private void addPartition(int events, long price) {
+      partitions.add(new ArrayList<>());
+      IntStream.range(0, events).forEach(i -> add(partitions.size() - 1, i % CAMPAIGNS, price));
     }
 
     private static long price(Traffic traffic, SplittableRandom random) {
@@ -105,26 +123,29 @@ class AdHocSampleTest {
 
     AdHocAnswer ask(AdHocQuery query, long seed, long mostRounds) {
       List<OffsetStretch> all =
-          IntStream.range(0, PARTITIONS)
+          IntStream.range(0, partitions.size())
               .mapToObj(p -> new OffsetStretch(p, 0, partitions.get(p).size()))
               .toList();
       RoundPlan plan = new RoundPlan(all, BLOCK, seed);
       Decoder decoder = Decoders.of(query.job());
       var sample = new GrowingSample(query, plan, new RoundSums(query, decoder), true);
+      sample.addCensus(read(plan.census(), new RoundSums(query, decoder)));
       while (sample.rounds() < Math.min(mostRounds, plan.rounds())) {
         RoundSums round = new RoundSums(query, decoder);
         round.beginDraw(sample.rounds());
-        for (OffsetStretch block : plan.next()) {
-          List<byte[]> events = partitions.get(block.partition());
-          int from = (int) Math.max(0, block.from() - 3); // A batch overhangs its block.
-          round.begin(block, true);
-          round.add(
-              new BatchOfValues(
-                  from, events.subList(from, (int) Math.min(events.size(), block.to() + 3))));
-        }
-        sample.add(round);
+        sample.add(read(plan.next(), round));
       }
       return sample.answer();
+    }
+
+    private RoundSums read(List<OffsetStretch> blocks, RoundSums sums) {
+      for (OffsetStretch block : blocks) {
+        List<byte[]> events = partitions.get(block.partition());
+        int from = (int) Math.max(0, block.from() - 3); // A batch overhangs its block.
+        sums.begin(block, true);
+        sums.add(new BatchOfValues(from, events.subList(from, (int) Math.min(events.size(), block.to() + 3))));
+      }
+      return sums;
     }
   }
 
@@ -165,7 +186,7 @@ class AdHocSampleTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"HEAVY_TAIL", "BATCHES_OF_ONE_CAMPAIGN"})
+  @EnumSource(names = {"HEAVY_TAIL", "BATCHES_OF_ONE_CAMPAIGN", "A_TINY_PARTITION_OF_DEAR_EVENTS"})
   void sketchesHoldOnASampleAndAreNarrowOnEverything(Traffic traffic) {
     Log log = new Log(traffic);
     Map<String, List<Number>> truths = new HashMap<>();
@@ -218,6 +239,42 @@ class AdHocSampleTest {
                     seed -> holds(rowsOf(log.ask(query, seed, 40)).get(0).values().get(0), truth))
                 .count())
         .isGreaterThanOrEqualTo(95);
+  }
+
+  @Test
+  void aSumThatOnlyTheCensusHadIsBounded() {
+    Log log = new Log(Traffic.A_TINY_PARTITION_OF_DEAR_EVENTS);
+    String sql = "SELECT campaign, COUNT(*) AS n FROM events WHERE price > 5000 GROUP BY campaign";
+
+    assertThat(rowsOf(log.ask(query(JOB, sql), 1, 200)))
+        .hasSize(CAMPAIGNS)
+        .map(row -> row.values().get(0))
+        .allMatch(n -> n.estimate().intValue() == 2 && n.low().intValue() == 2 && n.high().intValue() < 20);
+  }
+
+  @Test
+  void aBoundIsOpenUntilEveryPartitionHasBeenMet() {
+    Log log = new Log(Traffic.EVEN);
+    log.partitions.clear();
+    IntStream.range(0, 4000).forEach(any -> log.addPartition(60, 1000));
+    AdHocQuery query = query(JOB, BY_CAMPAIGN);
+
+    assertThat(rowsOf(log.ask(query, 1, 20))).flatMap(Row::values).allMatch(value -> value.high() == null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-12 a sample can miss the only burst of its kind",
+      withExceptions = AssertionError.class)
+  void aGrandTotalHoldsThoughOneShortBurstHasMostOfIt() {
+    Log log = new Log(Traffic.EVEN);
+    IntStream.range(0, 200).forEach(any -> log.add(0, 0, 50_000_000));
+    long truth = log.truth.values().stream().mapToLong(sums -> sums[0]).sum();
+    AdHocQuery query = query(JOB, "SELECT SUM(price) AS spend FROM events");
+
+    assertThat(IntStream.range(0, 20))
+        .filteredOn(seed -> holds(rowsOf(log.ask(query, seed, 40)).get(0).values().get(0), truth))
+        .hasSizeGreaterThanOrEqualTo(19);
   }
 
   @Test
@@ -287,8 +344,8 @@ class AdHocSampleTest {
       RoundPlan plan = new RoundPlan(all, BLOCK, partitions);
       BitSet seen = new BitSet();
       long dealt = 0;
-      for (long round = 0; round < plan.rounds(); round++) {
-        for (OffsetStretch block : plan.next()) {
+      for (long round = -1; round < plan.rounds(); round++) {
+        for (OffsetStretch block : round < 0 ? plan.census() : plan.next()) {
           assertThat(block.from()).isGreaterThanOrEqualTo(7);
           assertThat(block.to()).isLessThanOrEqualTo(all.get(block.partition()).to());
           int base = block.partition() * 60_000;
