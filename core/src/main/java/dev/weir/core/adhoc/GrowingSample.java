@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,23 +102,13 @@ public final class GrowingSample {
     if (rounds == plan.rounds()) {
       all.byPeriod().forEach((period, sums) -> rows.put(period, query.exactRows(sums)));
     } else {
-      List<RoundBounds> bounds =
-          IntStream.range(0, query.aggregates().size()).mapToObj(this::boundsOf).toList();
-      List<Bound> unseen = bound(bounds, newMoments());
-      Map<AdHocQuery.Period, Map<List<String>, ExactGroup>> read =
-          query.sums().hasSketches() ? all.byPeriod() : Map.of();
-      moments.forEach(
-          (period, groups) -> {
-            Map<List<String>, List<Bound>> sums = new GroupMap<>();
-            groups.forEach((group, its) -> sums.put(group, bound(bounds, its)));
-            List<Bound> ofUnseen = new ArrayList<>(unseen);
-            for (int i = 0; i < bounds.size(); i++) {
-              if (query.aggregates().get(i).isSketch()) {
-                boundSketch(i, read.get(period), groups, sums, ofUnseen);
-              }
-            }
-            rows.put(period, query.boundedRows(sums, ofUnseen));
-          });
+      int rivals = moments.values().stream().mapToInt(Map::size).max().orElse(1);
+      var own = boundsAt(query.confidenceOfSums(1));
+      var joint = query.isSelective() ? boundsAt(query.confidenceOfSums(rivals)) : null;
+      for (AdHocQuery.Period period : moments.keySet()) {
+        AdHocQuery.GroupBounds its = own.apply(period);
+        rows.put(period, query.boundedRows(its, joint == null ? its : joint.apply(period)));
+      }
     }
     ExactTotals totals = all.totals();
     long late =
@@ -128,15 +119,38 @@ public final class GrowingSample {
     return new AdHocAnswer(rows, rounds, plan.rounds(), totals.events(), totals.invalid(), late);
   }
 
+  private Function<AdHocQuery.Period, AdHocQuery.GroupBounds> boundsAt(double confidence) {
+    List<RoundBounds> bounds =
+        IntStream.range(0, query.aggregates().size())
+            .mapToObj(i -> boundsOf(i, confidence))
+            .toList();
+    Map<AdHocQuery.Period, Map<List<String>, ExactGroup>> read =
+        query.sums().hasSketches() ? all.byPeriod() : Map.of();
+    return period -> {
+      Map<List<String>, List<RoundMoments>> groups = moments.get(period);
+      Map<List<String>, List<Bound>> sums = new GroupMap<>();
+      groups.forEach((group, its) -> sums.put(group, bound(bounds, its)));
+      List<Bound> ofUnseen = bound(bounds, newMoments());
+      for (int i = 0; i < bounds.size(); i++) {
+        if (query.aggregates().get(i).isSketch()) {
+          boundSketch(i, confidence, read.get(period), groups, sums, ofUnseen);
+        }
+      }
+      return new AdHocQuery.GroupBounds(sums, ofUnseen);
+    };
+  }
+
   /** Replaces each bound on a sketch's number of values by that on the sketch's own measure. */
   private void boundSketch(
       int index,
+      double confidence,
       Map<List<String>, ExactGroup> read,
       Map<List<String>, List<RoundMoments>> groups,
       Map<List<String>, List<Bound>> bounds,
       List<Bound> ofUnseen) {
     var drawn = read.values().stream().map(row -> row.drawn(index)).toList();
-    var sketches = new RoundSketches(query, query.aggregates().get(index), sample(index), drawn);
+    var sketches =
+        new RoundSketches(query, query.aggregates().get(index), confidence, sample(index), drawn);
     ofUnseen.set(index, sketches.ofUnseenGroup(ofUnseen.get(index)));
     bounds.forEach(
         (group, its) -> {
@@ -167,16 +181,17 @@ public final class GrowingSample {
             subset ->
                 plan.sampledPartitions()
                     .map(query.job()::sourceOf)
-                    .noneMatch(source -> source == Sources.NONE || Sources.has(subset.sources(), source)))
+                    .noneMatch(
+                        source -> source == Sources.NONE || Sources.has(subset.sources(), source)))
         .isPresent();
   }
 
-  private RoundBounds boundsOf(int aggregate) {
+  private RoundBounds boundsOf(int aggregate, double confidence) {
     Aggregate asked = query.aggregates().get(aggregate);
     return new RoundBounds(
         query.job(),
         asked.isSketch() ? Aggregate.count(asked.filter()) : asked,
-        query.confidenceOfSums(),
+        confidence,
         sample(aggregate),
         moments.values().stream()
             .flatMap(groups -> groups.values().stream())

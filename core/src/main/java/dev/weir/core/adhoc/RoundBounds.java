@@ -27,7 +27,12 @@ final class RoundBounds {
    *
    * @param unreadOffsets at least those that could add to the aggregate
    */
-  record Sample(long rounds, long ofRounds, long unreadOffsets, int blocksInARound, boolean meetsEveryPartition) {
+  record Sample(
+      long rounds,
+      long ofRounds,
+      long unreadOffsets,
+      int blocksInARound,
+      boolean meetsEveryPartition) {
     double unreadPerRead() {
       return (double) (ofRounds - rounds) / (double) rounds;
     }
@@ -73,7 +78,8 @@ final class RoundBounds {
         !isWorstCase
             && sample.rounds() >= LEAST_EVIDENCE
             && sample.meetsEveryPartition()
-            && hits + groups.stream().filter(group -> Math.abs(group.certain) > 0).count() >= LEAST_EVIDENCE;
+            && hits + groups.stream().filter(group -> Math.abs(group.certain) > 0).count()
+                >= LEAST_EVIDENCE;
     varianceFactor = isLearned ? varianceFactor() : Double.NaN;
     learnFrom(groups);
     if (hits < LEAST_EVIDENCE) { // The census does not show how large an event of the rest may be.

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  *
  * <p>Every round has the same share of each partition, so hashed keys add no variance. A short
  * partition may be a topic of rare and dear events, of which such a share would hold few or none.
- * So the shortest are read in full, in a <i>census</i> that comes before the rounds. One
- * thread owns an instance.
+ * So the shortest are read in full, in a <i>census</i> that comes before the rounds. One thread
+ * owns an instance.
  */
 public final class RoundPlan {
 

@@ -15,13 +15,19 @@ final class RoundSketches {
   private final AdHocQuery query;
   private final Aggregate aggregate;
   private final RoundBounds.Sample sample;
+  private final double confidence;
   private final SkippedRuns runs;
 
   /** Takes what each group has {@linkplain dev.weir.core.aggregate.SketchColumn#drawn drawn}. */
   RoundSketches(
-      AdHocQuery query, Aggregate aggregate, RoundBounds.Sample sample, List<Sketch> drawn) {
+      AdHocQuery query,
+      Aggregate aggregate,
+      double confidence,
+      RoundBounds.Sample sample,
+      List<Sketch> drawn) {
     this.query = query;
     this.aggregate = aggregate;
+    this.confidence = confidence;
     this.sample = sample;
     runs =
         new SkippedRuns(
@@ -47,7 +53,7 @@ final class RoundSketches {
         all.merge(ofCensus);
       }
     }
-    return query.boundOf(aggregate, all);
+    return query.boundOf(aggregate, all, confidence);
   }
 
   Bound ofUnseenGroup(Bound count) {

@@ -2,6 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
@@ -38,6 +39,9 @@ public final class AdHocQuery {
 
   /** It is uncertain if bounds cannot tell whether it passes {@code HAVING} or is in the top N. */
   public record Row(List<String> group, List<Value> values, boolean uncertain) {}
+
+  /** Of each aggregate, in whole units. */
+  public record GroupBounds(Map<List<String>, List<Bound>> byGroup, List<Bound> ofUnseenGroup) {}
 
   private final CompiledJob compiled;
   private final QueryVersion version;
@@ -98,9 +102,13 @@ public final class AdHocQuery {
     return columns.aggregates();
   }
 
-  /** What each aggregate's bound must have, for every column's to have the stated confidence. */
-  public double confidenceOfSums() {
-    return composition.paneQuery().confidence();
+  /**
+   * What each aggregate's bound must have, for every column's to have the stated confidence, even
+   * if the query chose its row among so many groups.
+   */
+  public double confidenceOfSums(int groups) {
+    return ConfidenceConstants.toChooseAmong(
+        isSelective() ? groups : 1, composition.paneQuery().confidence());
   }
 
   public ExactTotals.Classifier classifier() {
@@ -141,39 +149,48 @@ public final class AdHocQuery {
   }
 
   /** In whole units. */
-  public Bound boundOf(Aggregate aggregate, Sketch sketch) {
-    return SketchBounds.bare(sketch, job(), Measure.of("", aggregate), confidenceOfSums());
+  public Bound boundOf(Aggregate aggregate, Sketch sketch, double confidence) {
+    return SketchBounds.bare(sketch, job(), Measure.of("", aggregate), confidence);
   }
 
   /** One period's rows, from all of each group's events. Only sketches then have bounds. */
   public List<Row> exactRows(Map<List<String>, ExactGroup> sums) {
     List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
-    Query stated = composition.stated();
+    boolean isChosenByBounds = isSelective() && this.sums.hasSketches();
     sums.forEach(
         (group, its) -> {
-          var measures = stated.measures().stream().map(each -> value(each, its)).toList();
-          var row = new PostAggregateEvaluator(job(), stated.groupBy(), group, measures);
-          candidates.add(new HavingAndTopNSelector.Candidate(row, true));
+          var own = evaluator(group, its, confidenceOfSums(1));
+          var joint = isChosenByBounds ? evaluator(group, its, confidenceOfSums(sums.size())) : own;
+          candidates.add(new HavingAndTopNSelector.Candidate(joint, own, true));
         });
     return select(candidates, Optional.empty());
   }
 
-  private ExactOrIntervalNumber value(Measure measure, ExactGroup group) {
+  private ExactOrIntervalNumber value(Measure measure, ExactGroup group, double confidence) {
     return measure.numerator().isSketch()
         ? ComputedColumns.value(
-            measure, each -> boundOf(each, group.sketch(aggregates().indexOf(each))))
+            measure, each -> boundOf(each, group.sketch(aggregates().indexOf(each)), confidence))
         : columns.value(measure, group.values());
   }
 
-  /** The same from bounds. A row is left out only if they show that it does not qualify. */
-  public List<Row> boundedRows(Map<List<String>, List<Bound>> sums, List<Bound> ofUnseenGroup) {
+  /**
+   * The same from bounds. A row is left out only if they show that it does not qualify.
+   *
+   * @param joint bounds that hold for all groups together
+   */
+  public List<Row> boundedRows(GroupBounds own, GroupBounds joint) {
     List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
-    sums.forEach(
-        (group, bounds) ->
-            candidates.add(new HavingAndTopNSelector.Candidate(evaluator(group, bounds), true)));
+    own.byGroup()
+        .forEach(
+            (group, bounds) -> {
+              var alone = evaluator(group, bounds);
+              var row = isSelective() ? evaluator(group, joint.byGroup().get(group)) : alone;
+              candidates.add(new HavingAndTopNSelector.Candidate(row, alone, true));
+            });
     return select(
         candidates,
-        Optional.of(evaluator(null, ofUnseenGroup)).filter(any -> !groupFields().isEmpty()));
+        Optional.of(evaluator(null, joint.ofUnseenGroup()))
+            .filter(any -> !groupFields().isEmpty()));
   }
 
   private List<Row> select(
@@ -190,6 +207,12 @@ public final class AdHocQuery {
         stated.measures().stream()
             .map(each -> ComputedColumns.value(each, sum -> bounds.get(aggregates().indexOf(sum))))
             .toList();
+    return new PostAggregateEvaluator(job(), stated.groupBy(), group, measures);
+  }
+
+  private PostAggregateEvaluator evaluator(List<String> group, ExactGroup its, double confidence) {
+    Query stated = composition.stated();
+    var measures = stated.measures().stream().map(each -> value(each, its, confidence)).toList();
     return new PostAggregateEvaluator(job(), stated.groupBy(), group, measures);
   }
 

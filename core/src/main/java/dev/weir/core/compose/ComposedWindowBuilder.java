@@ -1,17 +1,23 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.LateAge;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.signed.SignedSumAnswer;
+import dev.weir.core.sketch.Sketch;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Turns the groups' totals for a window into one query's rows, bounds and flags. */
 final class ComposedWindowBuilder {
@@ -30,6 +37,7 @@ final class ComposedWindowBuilder {
   private final PaneColumns columns;
   private final ComposedQuery composition;
   private final Query stated;
+  private final boolean hasSketches;
   private final StatedMeasures measures;
   private final HavingAndTopNSelector selector;
 
@@ -37,6 +45,7 @@ final class ComposedWindowBuilder {
     this.columns = columns;
     composition = columns.composition;
     stated = composition.stated();
+    hasSketches = stated.hasSketches();
     measures = new StatedMeasures(columns);
     selector = new HavingAndTopNSelector(composition);
   }
@@ -162,12 +171,19 @@ final class ComposedWindowBuilder {
   /** Each is made when it is asked for, since all of them together would be too large. */
   private List<HavingAndTopNSelector.Candidate> candidates(
       PaneTotals groups, MissingEvents missing) {
+    int rivals = groups.size();
+    double factor = ConfidenceConstants.widthToChooseAmong(rivals, columns.query.confidence());
     return new AbstractList<>() {
       @Override
       public HavingAndTopNSelector.Candidate get(int number) {
         List<Bound> bounds = groups.get(number).bounds(missing);
-        return new HavingAndTopNSelector.Candidate(
-            measures.evaluator(groups.key(number), bounds), bounds.get(0).low() > 0);
+        List<String> key = groups.key(number);
+        PostAggregateEvaluator own = measures.evaluator(key, bounds);
+        PostAggregateEvaluator joint =
+            isChosenByBounds(groups.get(number), missing)
+                ? measures.evaluator(key, toChooseAmong(rivals, factor, bounds))
+                : own;
+        return new HavingAndTopNSelector.Candidate(joint, own, bounds.get(0).low() > 0);
       }
 
       @Override
@@ -177,6 +193,41 @@ final class ComposedWindowBuilder {
     };
   }
 
+  private boolean isChosenByBounds(GroupTotalOverPanes group, MissingEvents missing) {
+    return selector.selects() && (missing.all() > 0 || hasSketches || !group.isPlain());
+  }
+
+  /** By how many the certain rows of a window with no top-N outnumber the others, if it matters. */
+  private long leadOfCertain(
+      PaneTotals groups, List<HavingAndTopNSelector.Candidate> candidates, MissingEvents missing) {
+    if (!selector.selects()
+        || IntStream.range(0, groups.size())
+            .noneMatch(n -> isChosenByBounds(groups.get(n), missing))) {
+      return 0;
+    }
+    int[] each = new int[groups.size()];
+    GroupBatch.forEachNumber(
+        each.length, columns.lanes, n -> each[n] = selector.certaintyOf(candidates.get(n)));
+    return IntStream.of(each).sum();
+  }
+
+  /** A group's bounds, such that those of all its rivals hold with them. Extremes never miss. */
+  private List<Bound> toChooseAmong(int rivals, double factor, List<Bound> own) {
+    double confidence = ConfidenceConstants.toChooseAmong(rivals, columns.query.confidence());
+    List<Bound> wide = new ArrayList<>(own);
+    for (int m = 0; m < wide.size(); m++) {
+      Measure measure = columns.query.measures().get(m);
+      SketchBytes bytes = own.get(m).sketch();
+      if (measure.isOfSums()) {
+        wide.set(m, own.get(m).widened(factor, 0));
+      } else if (bytes != null && !own.get(m).isExact()) {
+        Sketch sketch = Sketch.fromBytes(bytes.bytes());
+        wide.set(m, SketchBounds.bare(sketch, columns.job, measure, confidence).withSketch(bytes));
+      }
+    }
+    return wide;
+  }
+
   /** For a window with no top-N, where each row depends only on its own group. */
   private void addAll(
       PaneTotals groups,
@@ -184,10 +235,15 @@ final class ComposedWindowBuilder {
       MissingEvents missing,
       ComposedRows rows) {
     boolean isSimple = measures.hasOnlyMeasures() && !selector.selects();
+    long lead = leadOfCertain(groups, candidates, missing);
     IntFunction<ComposedRows.Finished> rowOrNull =
         isSimple
             ? n -> rows.finish(measures.columnsOf(groups.get(n), missing), false)
-            : n -> selector.passing(candidates.get(n)).map(rows::finish).orElse(null);
+            : n ->
+                selector
+                    .passing(candidates.get(n))
+                    .map(row -> rows.finish(row.shownAmong(lead)))
+                    .orElse(null);
     GroupNames names = groups.names();
     rows.rows().names().reserve(names.size(), isSimple ? names.start(names.size()) : 0);
     for (int from = 0; from < groups.size(); from += ROWS_AT_ONCE) {

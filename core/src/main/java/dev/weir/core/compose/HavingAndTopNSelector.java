@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 
 /**
  * Applies {@code HAVING} and top-N to rows whose values are bounds. A row is left out only if its
- * bounds show that it does not qualify, and is certain only if they show that it does.
+ * bounds show that it does not qualify, and is certain only if they show that it does. Callers give
+ * bounds that hold for all the candidates together, since among hundreds some bound of the stated
+ * confidence always misses, and that row would be the one to pass.
  */
 final class HavingAndTopNSelector {
 
@@ -25,14 +27,38 @@ final class HavingAndTopNSelector {
    * A group, and whether it is sure to have any event.
    *
    * @param row has no group if it stands for every group that was never seen
+   * @param own the same group, with bounds that hold for it alone
    */
-  record Candidate(PostAggregateEvaluator row, boolean exists) {}
+  record Candidate(PostAggregateEvaluator row, PostAggregateEvaluator own, boolean exists) {
+    Candidate(PostAggregateEvaluator row, boolean exists) {
+      this(row, row, exists);
+    }
+  }
 
   /** A row of the result. Its rank is null unless the query has a top-N. */
-  record Selected(PostAggregateEvaluator row, ExactOrIntervalNumber rank, boolean uncertain) {
+  record Selected(Candidate candidate, ExactOrIntervalNumber rank, boolean uncertain) {
+
+    PostAggregateEvaluator row() {
+      return candidate.row();
+    }
 
     ExactOrIntervalNumber value(ComposedQuery.Column column) {
-      return row.value(column.value(), rank);
+      return row().value(column.value(), rank);
+    }
+
+    /**
+     * A row that surely qualifies would be listed whatever its luck, so its own bounds will do. But
+     * if most rows are uncertain, the few that are not may be just the lucky ones.
+     */
+    Selected shownAmong(long certainOverUncertain) {
+      return uncertain || certainOverUncertain < 0
+          ? this
+          : new Selected(new Candidate(candidate.own(), candidate.exists()), rank, false);
+    }
+
+    /** What it adds to the lead of certain rows over uncertain ones. */
+    int certainty() {
+      return uncertain ? -1 : 1;
     }
   }
 
@@ -55,7 +81,9 @@ final class HavingAndTopNSelector {
       Optional<PostAggregateEvaluator> unseen,
       Consumer<Selected> receiver) {
     if (composition.top().isEmpty()) {
-      candidates.forEach(candidate -> passing(candidate).ifPresent(receiver));
+      long lead = candidates.stream().mapToLong(this::certaintyOf).sum();
+      candidates.forEach(
+          each -> passing(each).map(row -> row.shownAmong(lead)).ifPresent(receiver));
       return;
     }
     List<TopN.SortKey> keys = sortKeys();
@@ -87,8 +115,15 @@ final class HavingAndTopNSelector {
             .filter(row -> row.test(composition.having(), ExactOrIntervalNumber.NULL).possibly())
             .map(row -> TopNSortPosition.of(row, keys, End.FIRST));
     for (TopNContenders partition : partitions.values()) {
-      partition.ranked(firstUnseen, isExact).forEach(receiver);
+      List<Selected> ranked = partition.ranked(firstUnseen, isExact);
+      long lead = ranked.stream().mapToLong(Selected::certainty).sum();
+      ranked.forEach(row -> receiver.accept(row.shownAmong(lead)));
     }
+  }
+
+  /** See {@link Selected#certainty}. It is 0 if the group has no row. */
+  int certaintyOf(Candidate candidate) {
+    return passing(candidate).map(Selected::certainty).orElse(0);
   }
 
   /** Empty if it surely fails {@code HAVING}. */
@@ -99,7 +134,7 @@ final class HavingAndTopNSelector {
             : PostAggregateEvaluator.Verdict.of(true);
     boolean uncertain = !verdict.surely() || (selects() && !candidate.exists());
     return verdict.possibly()
-        ? Optional.of(new Selected(candidate.row(), ExactOrIntervalNumber.NULL, uncertain))
+        ? Optional.of(new Selected(candidate, ExactOrIntervalNumber.NULL, uncertain))
         : Optional.empty();
   }
 

@@ -135,7 +135,8 @@ final class TopNContenders {
               ? ExactOrIntervalNumber.of(BigDecimal.valueOf(best))
               : new ExactOrIntervalNumber(null, ranked.size() + 1, best, worst, false);
       ranked.add(
-          new Selected(row.selected().row(), rank, row.selected().uncertain() || worst > limit));
+          new Selected(
+              row.selected().candidate(), rank, row.selected().uncertain() || worst > limit));
     }
     return ranked;
   }

@@ -82,6 +82,15 @@ public record Bound(
     return Math.max(estimate - low, high - estimate);
   }
 
+  /** Lengthens both arms by a factor, but takes the low end no further than {@code least}. */
+  public Bound widened(double factor, double least) {
+    if (isExact() || Double.isNaN(estimate) || factor == 1) {
+      return this;
+    }
+    double lower = Math.max(least, estimate - factor * (estimate - low));
+    return new Bound(estimate, Math.min(low, lower), estimate + factor * (high - estimate));
+  }
+
   /** For a sum of whole numbers: widens one that is too large to have been added exactly. */
   public Bound allowingForRounding() {
     return high < LARGEST_EXACT_SUM

@@ -36,6 +36,19 @@ public record ConfidenceConstants(double z, double phantoms) {
   }
 
   /**
+   * The confidence that each of so many candidates' bounds needs, if some are to be chosen by their
+   * estimates or bounds. Such a choice picks out the very ones that miss.
+   */
+  public static double toChooseAmong(double candidates, double confidence) {
+    return candidates <= 1 ? confidence : 1 - (1 - confidence) / candidates;
+  }
+
+  /** The factor on an arm that raises its confidence as {@link #toChooseAmong} does. */
+  public static double widthToChooseAmong(double candidates, double confidence) {
+    return stated(toChooseAmong(candidates, confidence)).widthOver(stated(confidence));
+  }
+
+  /**
    * The factor on z² for an error that is shown to be normal, and so needs less of a margin. A 95%
    * bound is then computed at 95.9%.
    */

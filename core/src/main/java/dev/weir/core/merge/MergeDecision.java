@@ -41,9 +41,12 @@ public record MergeDecision(
    * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
-  public static final int METHOD = 22;
+  public static final int METHOD = 23;
 
-  /** The first whose bounds over skipped offsets, and whose choice of rows, are this build's. */
+  /** The first that chooses rows for {@code HAVING} and a top N as this build does. */
+  private static final int METHOD_WITH_JOINT_BOUNDS = 23;
+
+  /** The first whose bounds over skipped offsets are this build's. */
   public static final int METHOD_WITH_LUMPS = 22;
 
   /** The first that records strays by stratum, and treats a crowded window as this build does. */
@@ -172,7 +175,7 @@ public record MergeDecision(
    * The oldest method that gives a result, which is recorded so that older builds can replay it.
    */
   static int methodOf(Result result, List<Used> used) {
-    if (hasUnconfirmedEnd(used) || result.eventsUnopened() > 0) {
+    if (hasUnconfirmedEnd(used) || result.eventsUnopened() > 0 || result.mayBeChosenByBounds()) {
       return METHOD;
     }
     return result.mayLackComposedParts() ? METHOD_WITH_ABSENT_PARTS : OLDEST_METHOD;
@@ -182,6 +185,12 @@ public record MergeDecision(
   public boolean canBeReplayed() {
     return isOfKnownMethod()
         && (method >= METHOD_WITH_LUMPS || priorEvidence.histories().isEmpty());
+  }
+
+  /** Whether this build would compose windows from its result as the one that made it did. */
+  public boolean composesAlike(Result result) {
+    return (method >= METHOD_WITH_ABSENT_PARTS || !result.mayLackComposedParts())
+        && (method >= METHOD_WITH_JOINT_BOUNDS || !result.mayBeChosenByBounds());
   }
 
   /** Whether this build can read all of it. */

@@ -170,6 +170,18 @@ public record Result(
     return answers.stream().anyMatch(Answer::mayLackComposedParts);
   }
 
+  /** Whether a composer may have to choose its rows by bounds that are not exact. */
+  public boolean mayBeChosenByBounds() {
+    return answers.stream()
+        .filter(answer -> answer.query().isSelective())
+        .anyMatch(
+            answer ->
+                eventsDecoded < events
+                    || answer.query().hasSketches()
+                    || !answer.reasons().isEmpty()
+                    || answer.mayLackComposedParts());
+  }
+
   /** Why something is degraded. */
   public enum Reason {
     ACCURACY,

@@ -201,8 +201,7 @@ public final class Replay implements AutoCloseable {
               .withEdges(decision.edges())
               .withStragglers(Stragglers.before(decision.used()));
       // Without this shard's pane, the windows that draw on it are declined.
-      if (decision.method() >= MergeDecision.METHOD_WITH_ABSENT_PARTS
-          || !result.mayLackComposedParts()) {
+      if (decision.composesAlike(result)) {
         results.add(result);
       }
       List<byte[]> records =

@@ -197,7 +197,7 @@ final class PeriodSummary {
   private Ranking largest(GroupFilter filter, int[] by, boolean alone) {
     return by.length > 0 && (alone || filter.allowedAt(0).isEmpty())
         ? Ranking.byEstimates(store.totals(), span, filter, by, LARGEST, alone)
-        : Ranking.of(store.totals().sum(span, filter, by, alone), LARGEST);
+        : Ranking.of(span.rules(), store.totals().sum(span, filter, by, alone), LARGEST);
   }
 
   private int[] positions(int from, int to) {

@@ -5,6 +5,9 @@ import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.RangeTotals.Sum;
 import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.TotalsRules;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,10 +17,48 @@ import java.util.List;
  */
 record Ranking(Sum first, int matches) {
 
-  static Ranking of(Sum sum, TotalsOrder order) {
+  static Ranking of(TotalsRules rules, Sum sum, TotalsOrder order) {
     List<GroupTotal> all = order.arrange(sum.totals());
-    return new Ranking(
-        new Sum(all.stream().limit(order.top()).toList(), sum.counts(), sum.unused()), all.size());
+    double[] places = all.stream().mapToDouble(order::placeOf).toArray();
+    return chosen(rules, sum, order, all.stream().limit(order.top()).toList(), places);
+  }
+
+  /**
+   * Among many groups that are alike, the first are those whose estimates erred the most. So a
+   * total is widened by how many of those left out are near enough to have lost to it by luck.
+   *
+   * @param places the {@linkplain TotalsOrder#placeOf places} of all that match, in any order
+   */
+  private static Ranking chosen(
+      TotalsRules rules, Sum sum, TotalsOrder order, List<GroupTotal> first, double[] places) {
+    List<GroupTotal> totals = new ArrayList<>(first);
+    if (order.field() < 0 && first.size() < places.length) {
+      Arrays.sort(places);
+      int[] rivals =
+          first.stream()
+              .mapToInt(total -> countBefore(places, order.lastPlaceOfRival(total)) - first.size())
+              .toArray();
+      double contested = (double) Arrays.stream(rivals).filter(count -> count > 0).count();
+      for (int i = 0; i < rivals.length; i++) {
+        if (rivals[i] > 0) {
+          totals.set(i, rules.chosenAmong(1 + rivals[i] / contested, first.get(i)));
+        }
+      }
+    }
+    return new Ranking(new Sum(totals, sum.counts(), sum.unused()), places.length);
+  }
+
+  private static int countBefore(double[] sorted, double place) {
+    int from = 0;
+    for (int to = sorted.length; from < to; ) {
+      int middle = (from + to) >>> 1;
+      if (sorted[middle] < place) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
   }
 
   /** Works out whole totals only for the keys whose estimates put them first. */
@@ -37,7 +78,6 @@ record Ranking(Sum first, int matches) {
     Sum sum = totals.sum(span, filter, by, alone);
     List<GroupTotal> first =
         sum.totals().stream().filter(total -> leaders.keys().contains(total.group())).toList();
-    return new Ranking(
-        new Sum(order.arrange(first), sum.counts(), sum.unused()), leaders.matches());
+    return chosen(span.rules(), sum, order, order.arrange(first), leaders.places());
   }
 }

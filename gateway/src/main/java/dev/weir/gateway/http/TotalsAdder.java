@@ -33,7 +33,8 @@ record TotalsAdder(
       var span = store.totals().span(selection.query(), range.fromMs(), range.toMs());
       return Ranking.byEstimates(store.totals(), span, selection.filter(), by, order, true);
     }
-    return Ranking.of(add(by), order);
+    var rules = store.versions().rulesOfSaved(store.versions().keyOf(selection.query()));
+    return Ranking.of(rules, add(by), order);
   }
 
   Sum add(int[] by) {

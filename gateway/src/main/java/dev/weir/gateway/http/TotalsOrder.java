@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -61,16 +62,33 @@ record TotalsOrder(
     return comparator(GroupTotal::group, total -> total.bounds().get(measure).estimate());
   }
 
-  /** How many keys match the search, and the first of them in no order. */
-  record Leaders(int matches, Set<GroupKeyValues> keys) {}
+  /** Its estimate, with the sign by which the first is the least. */
+  double placeOf(GroupTotal total) {
+    return placeOf(total.bounds().get(measure).estimate());
+  }
+
+  private double placeOf(double value) {
+    return descending ? -value : value;
+  }
+
+  /** The last place at which a bound as wide as a total's would overlap it. */
+  double lastPlaceOfRival(GroupTotal total) {
+    var bound = total.bounds().get(measure);
+    return 2 * placeOf(descending ? bound.low() : bound.high()) - placeOf(total);
+  }
+
+  /** The places of the keys that match the search, and the first of those keys, in no order. */
+  @SuppressWarnings("ArrayRecordComponent") // It may have millions, and is never compared.
+  record Leaders(double[] places, Set<GroupKeyValues> keys) {}
 
   Leaders leadersOf(KeyEstimates all) {
     Comparator<Integer> order = comparator(all::key, all::estimate);
     PriorityQueue<Integer> lastFirst = new PriorityQueue<>(order.reversed());
-    int matches = 0;
+    DoubleStream.Builder places = DoubleStream.builder();
     for (int key = 0; key < all.size(); key++) {
       if (search.isEmpty() || matches(all.key(key))) {
-        if (++matches <= top) {
+        places.add(placeOf(all.estimate(key)));
+        if (lastFirst.size() < top) {
           lastFirst.add(key);
         } else if (order.compare(key, lastFirst.element()) < 0) {
           lastFirst.remove();
@@ -78,15 +96,15 @@ record TotalsOrder(
         }
       }
     }
-    return new Leaders(matches, lastFirst.stream().map(all::key).collect(Collectors.toSet()));
+    return new Leaders(
+        places.build().toArray(), lastFirst.stream().map(all::key).collect(Collectors.toSet()));
   }
 
   private <T> Comparator<T> comparator(
       Function<T, GroupKeyValues> keyOf, ToDoubleFunction<T> estimateOf) {
     if (field < 0) {
       // An undefined estimate is NaN, which comes last with either sign.
-      return Comparator.<T>comparingDouble(
-              each -> (descending ? -1 : 1) * estimateOf.applyAsDouble(each))
+      return Comparator.<T>comparingDouble(each -> placeOf(estimateOf.applyAsDouble(each)))
           .thenComparing(keyOf);
     }
     Comparator<String> ascending =

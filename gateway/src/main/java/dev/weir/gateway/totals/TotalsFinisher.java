@@ -1,6 +1,7 @@
 package dev.weir.gateway.totals;
 
 import dev.weir.core.compose.ComputedColumns;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result.Basis;
@@ -157,6 +158,28 @@ final class TotalsFinisher {
     boolean isExact = sketches.size() == 0 && bounds.stream().allMatch(ServedBound::isExact);
     Basis basis = isExact ? Basis.EXACT : inexact;
     return new GroupTotal(key, bounds, basis, List.copyOf(reasons), sawInvalid, pace);
+  }
+
+  /** See {@link TotalsRules#chosenAmong}. */
+  GroupTotal widened(GroupTotal total, double factor) {
+    if (total.basis() == Basis.SKETCHED) {
+      return total; // It is promised to have only the error of one row.
+    }
+    List<ServedBound> bounds = new ArrayList<>();
+    for (Measure measure : totalled) {
+      ServedBound own = total.bounds().get(bounds.size());
+      double least = own.low() < 0 || rules.job().isSigned(measure) ? Bound.NO_LOW : 0;
+      boolean mayMiss = !own.isExact() && (measure.isOfSums() || measure.numerator().isSketch());
+      bounds.add(!mayMiss ? own : ServedBound.of(own.inCore().widened(factor, least)));
+    }
+    Map<String, Double> pace = new LinkedHashMap<>(total.pace());
+    pace.replaceAll(
+        (name, most) -> {
+          ServedBound own = total.bounds().get(rules.names().indexOf(name)).orZero();
+          return new Bound(own.estimate(), own.low(), most).widened(factor, 0).high();
+        });
+    return judged(
+        total.group(), bounds, total.basis(), total.reasons(), total.sawInvalidInput(), pace);
   }
 
   /** Adds the upper ends of some sums as the pace, which is never more than the upper bound. */

@@ -224,6 +224,12 @@ public final class TotalsRules {
     return exact && extremes.areExactIn(result) ? Certainty.EXACT : Certainty.ESTIMATED;
   }
 
+  /** A total that was chosen by its estimate, with bounds that allow for the luck in that. */
+  public GroupTotal chosenAmong(double candidates, GroupTotal total) {
+    double confidence = query.stated().confidence();
+    return finisher.widened(total, ConfidenceConstants.widthToChooseAmong(candidates, confidence));
+  }
+
   TotalsFinisher finisher() {
     return finisher;
   }

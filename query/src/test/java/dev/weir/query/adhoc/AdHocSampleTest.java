@@ -13,15 +13,20 @@ import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.compose.AdHocQuery.Row;
 import dev.weir.core.compose.AdHocQuery.Value;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Sources;
 import dev.weir.query.BatchOfValues;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -143,7 +148,9 @@ class AdHocSampleTest {
         List<byte[]> events = partitions.get(block.partition());
         int from = (int) Math.max(0, block.from() - 3); // A batch overhangs its block.
         sums.begin(block, true);
-        sums.add(new BatchOfValues(from, events.subList(from, (int) Math.min(events.size(), block.to() + 3))));
+        sums.add(
+            new BatchOfValues(
+                from, events.subList(from, (int) Math.min(events.size(), block.to() + 3))));
       }
       return sums;
     }
@@ -249,7 +256,45 @@ class AdHocSampleTest {
     assertThat(rowsOf(log.ask(query(JOB, sql), 1, 200)))
         .hasSize(CAMPAIGNS)
         .map(row -> row.values().get(0))
-        .allMatch(n -> n.estimate().intValue() == 2 && n.low().intValue() == 2 && n.high().intValue() < 20);
+        .allMatch(
+            n ->
+                n.estimate().intValue() == 2
+                    && n.low().intValue() == 2
+                    && n.high().intValue() < 20);
+  }
+
+  @Test
+  void aSumOfALightTopicAloneIsKnownAtOnce() {
+    Log log = new Log(Traffic.A_TINY_PARTITION_OF_DEAR_EVENTS);
+    String job =
+        """
+        sources:
+          views: {topic: views, fields: {campaign: {type: integer}}}
+          sales: {topic: sales, fields: {price: {type: integer, min: 0, max: 100000000}}}
+        """;
+    String sql =
+        "SELECT SUM(price) AS revenue, PERCENTILE(price, 0.5) AS median, COUNT(*) AS n FROM"
+            + " (SELECT CAST(NULL AS BIGINT) AS price FROM views UNION ALL SELECT price FROM sales)";
+    var numbering =
+        new Sources.Numbering() {
+          @Override
+          public Optional<String> topicOf(int partition) {
+            return Optional.of(partition < PARTITIONS ? "views" : "sales");
+          }
+
+          @Override
+          public OptionalLong joinedMs(int partition) {
+            return OptionalLong.empty();
+          }
+        };
+    var query = new AdHocQuery(JobFile.parseWith(job, sql).numberedBy(numbering), 0, 60_000);
+
+    List<Value> values = rowsOf(log.ask(query, 1, 1)).get(0).values();
+
+    assertThat(values.get(0).low().longValue()).isEqualTo(120 * 50_000_000L);
+    assertThat(values.get(0).high().longValue()).isEqualTo(120 * 50_000_000L + 1);
+    assertThat(values.get(1).low().doubleValue()).isBetween(49e6, 50e6);
+    assertThat(values.get(2).high()).isNull();
   }
 
   @Test
@@ -259,7 +304,9 @@ class AdHocSampleTest {
     IntStream.range(0, 4000).forEach(any -> log.addPartition(60, 1000));
     AdHocQuery query = query(JOB, BY_CAMPAIGN);
 
-    assertThat(rowsOf(log.ask(query, 1, 20))).flatMap(Row::values).allMatch(value -> value.high() == null);
+    assertThat(rowsOf(log.ask(query, 1, 20)))
+        .flatMap(Row::values)
+        .allMatch(value -> value.high() == null);
   }
 
   @Test
@@ -286,6 +333,24 @@ class AdHocSampleTest {
     Value count = rows.get(0).values().get(1);
     assertThat(rows).singleElement().matches(row -> !row.uncertain());
     assertThat(count.high().doubleValue() / count.estimate().doubleValue()).isBetween(1.001, 1.03);
+  }
+
+  @Test
+  void luckSeldomMakesAnyOfManyGroupsCertainToPassHaving() {
+    Log log = new Log(Traffic.EVEN);
+    log.partitions.forEach(List::clear);
+    List<Integer> campaigns =
+        new ArrayList<>(IntStream.range(0, EVENTS).map(i -> i % 1000).boxed().toList());
+    Collections.shuffle(campaigns, new Random(1));
+    IntStream.range(0, EVENTS).forEach(i -> log.add(i % PARTITIONS, campaigns.get(i), 1));
+    AdHocQuery query =
+        query(
+            JOB,
+            "SELECT campaign, COUNT(*) AS n FROM events GROUP BY campaign HAVING COUNT(*) > 200");
+
+    assertThat(IntStream.range(0, 40).mapToObj(seed -> rowsOf(log.ask(query, seed, 300))))
+        .filteredOn(rows -> rows.stream().anyMatch(row -> !row.uncertain()))
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @Test
