@@ -14,6 +14,7 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.PackedBatch;
@@ -100,6 +101,19 @@ class LearnedBoundsTest {
   }
 
   @Test
+  void aWindowThatSkippedIsReplayedToTheSameDigits() {
+    readCalmWindows(ofCampaigns(4, 4));
+    Merger.Draft draft = skipInPartitionOne();
+
+    for (int method = MergeDecision.METHOD_WITH_LUMPS; method <= MergeDecision.METHOD; method++) {
+      assertThat(replayed(storedAs(draft, method))).isEqualTo(draft.result());
+    }
+    assertThat(spend(draft.result(), 4).replicates())
+        .as("If these digits move, raise MergeDecision.METHOD")
+        .isEqualTo(2542444755687474d);
+  }
+
+  @Test
   void aWindowThatSkippedUnderAnOlderMethodIsNotReplayed() {
     readCalmWindows(ofCampaigns(4, 4));
     Merger.Draft draft = skipInPartitionOne();
@@ -123,6 +137,13 @@ class LearnedBoundsTest {
             made.past(),
             made.late());
     return MergeDecision.parse(stored.toBytes()).orElseThrow();
+  }
+
+  private Result replayed(MergeDecision read) {
+    assertThat(read.canBeReplayed()).isTrue();
+    WindowSums sums =
+        WindowSums.of(compiled, read.partials().stream().map(received::get).toList(), read);
+    return ResultBuilder.result(compiled, read.windowMs(), 0, sums, read.priorEvidence());
   }
 
   private Merger.Draft readWithARunOf(int blocks, double keep) {
