@@ -32,8 +32,12 @@ public final class CampaignTotalsStudy extends Study {
   private static final int SPEND = 0;
   private static final int CALM_WINDOWS = 6;
 
-  /** The goal for a width over what the errors need, on light traffic in steady overload. */
-  private static final double MOST_WIDTH = 4;
+  @Option(
+      names = "--most-width",
+      description =
+          "The goal for a width over what the errors need, on light traffic in steady overload."
+              + " Default: ${DEFAULT-VALUE}.")
+  private double mostWidth = 1.5;
 
   @Option(names = "--windows", description = "That skip. Default: ${DEFAULT-VALUE}.")
   private int windows = 360;
@@ -99,7 +103,7 @@ public final class CampaignTotalsStudy extends Study {
               percent(score.medianArm(), 2),
               "%.2f".formatted(score.width()));
           demand(score.held.isAbout(STATED), "too few totals held in " + name);
-          aimFor(!hasGoal || score.width() <= MOST_WIDTH, name);
+          aimFor(!hasGoal || score.width() <= mostWidth, name);
         });
   }
 

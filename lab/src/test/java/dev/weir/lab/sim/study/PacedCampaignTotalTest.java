@@ -41,9 +41,17 @@ class PacedCampaignTotalTest {
       value = "Known issue: BOUNDS-13 totals are wide",
       withExceptions = AssertionError.class)
   void aBurstLeavesUnderThreePercentOfTheBudgetInDoubt() {
-    ServedBound total = totalIn(storeAfterABurst());
+    assertThat(shareOfBudgetInDoubt()).isLessThan(0.03);
+  }
 
-    assertThat((total.high() - total.estimate()) / BUDGET).isLessThan(0.03);
+  @Test
+  void aBurstLeavesNoMoreOfTheBudgetInDoubtThanItsCeiling() {
+    assertThat(shareOfBudgetInDoubt()).isLessThan(0.042);
+  }
+
+  private double shareOfBudgetInDoubt() {
+    ServedBound total = totalIn(storeAfterABurst());
+    return (total.high() - total.estimate()) / BUDGET;
   }
 
   @Test
