@@ -9,6 +9,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Each study at a size that suits CI. Time is virtual, so no result depends on the machine. */
 class SimulationIT {
 
+  private static final String ONE_DEAR_CAMPAIGN =
+      "skipping --traffic one-dear-campaign --overload keep-20";
+  private static final String ITS_OWN_ROWS = ONE_DEAR_CAMPAIGN + " --draws 40 --campaign c0007";
+  private static final String HUGE_RUNS =
+      "tails --traffic extreme.many.runs.spread --read 5 --runs 20";
   private static final String CAMPAIGN_TOTALS =
       "campaign-totals --traffic reference|campaign-batches --windows 24 --spans 6 --rate 30000";
 
@@ -81,12 +86,18 @@ class SimulationIT {
 
   @Test
   void rowsHoldThoughOneCampaignsFirstDearEventsCanEscape() {
-    String study = "skipping --traffic one-dear-campaign --overload keep-20 ";
-    passes(study + "--draws 10");
+    passes(ONE_DEAR_CAMPAIGN + " --draws 10");
 
-    assertThat(failuresOf(study + "--draws 40 --campaign c0007"))
-        .isNotEmpty()
+    assertThat(failuresOf(ITS_OWN_ROWS))
         .allMatch(failure -> failure.matches("FAILED: coverage is [89][0-9][.].*"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-9 a campaign's first dear events can all be skipped",
+      withExceptions = AssertionError.class)
+  void aCampaignsOwnRowsHoldThoughItsFirstDearEventsCanEscape() {
+    passes(ITS_OWN_ROWS);
   }
 
   @Test
@@ -96,10 +107,16 @@ class SimulationIT {
 
   @Test
   void rowsHoldThoughARunFarLargerThanAnyBeforeItCanEscape() {
-    assertThat(failuresOf("tails --traffic extreme.many.runs.spread --read 5 --runs 20"))
-        .singleElement()
-        .asString()
-        .matches("FAILED: 8[5-9][.].* by amount.*");
+    assertThat(failuresOf(HUGE_RUNS))
+        .allMatch(failure -> failure.matches("FAILED: 8[5-9][.].* by amount.*"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-9 a huge new run can be skipped",
+      withExceptions = AssertionError.class)
+  void nineTenthsOfTheAmountHoldThoughARunFarLargerThanAnyBeforeItCanEscape() {
+    passes(HUGE_RUNS);
   }
 
   @Test
@@ -156,7 +173,10 @@ class SimulationIT {
   }
 
   private static List<String> failuresOf(String arguments) {
-    return StudyRun.of(arguments).output().lines().filter(l -> l.startsWith("FAILED")).toList();
+    StudyRun run = StudyRun.of(arguments);
+    List<String> failures = run.linesThatBegin("FAILED");
+    assertThat(run.exit() == 0).as("%s", run).isEqualTo(failures.isEmpty());
+    return failures;
   }
 
   private static String passes(String arguments) {
