@@ -9,6 +9,7 @@ import dev.weir.engine.ProvenEnd;
 import dev.weir.engine.WorkerThread;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -34,14 +35,22 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private static final long LEAST_REST_MS = 50;
   private static final int ANSWER_MS = 5000;
 
+  /** No restore is this quick. */
+  private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long LONGEST_DOUBT_NS = TimeUnit.SECONDS.toNanos(30);
+
   private final NodeContext context;
   private final TopicPartition partition;
   private Uuid topicId;
   private long reached;
-  private boolean isRestored;
+  private volatile boolean isRestored;
   private volatile long checkedNs = System.nanoTime();
   private volatile boolean isAwaited;
   private volatile Thread thread;
+
+  /** When {@link #isRuledOut} was first asked since the last check. */
+  private volatile long doubtedNs = checkedNs - 1;
 
   public RestoreWatcher(NodeContext context) {
     this.context = context;
@@ -57,6 +66,22 @@ public final class RestoreWatcher implements WorkerThread.Task {
       LockSupport.unpark(thread);
     }
     return hasChecked;
+  }
+
+  /**
+   * Whether a loss of input may be put on record. After a restore, all the time since the backup
+   * looks lost to this node, though the next will know better. If Kafka gives no answer for long,
+   * it says yes, so that results are not held up for ever. For any thread.
+   */
+  public boolean isRuledOut() {
+    long nowNs = System.nanoTime();
+    if (isRestored || nowNs - checkedNs < RECENT_NS) {
+      return !isRestored;
+    }
+    if (doubtedNs - checkedNs < 0) {
+      doubtedNs = nowNs;
+    }
+    return nowNs - doubtedNs > LONGEST_DOUBT_NS;
   }
 
   @Override

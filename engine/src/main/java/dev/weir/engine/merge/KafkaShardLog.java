@@ -21,6 +21,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.engine.loss.RestoreWatcher;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterIds;
@@ -47,6 +48,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -90,6 +92,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final PlanSender plans = new PlanSender(this::sendPlan);
   private final SumsSpool spool = new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir")));
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
+  private final RestoreWatcher restores;
   private Node broker;
   private Rendered rendered;
 
@@ -110,7 +113,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       WindowOffsetLookups offsetLookups,
       List<InputLossWatcher> losses,
       InputTransactionWatcher transactions,
-      ClosingTurns turns) {
+      ClosingTurns turns,
+      RestoreWatcher restores) {
+    this.restores = restores;
     this.turns = turns;
     this.transactions = transactions;
     this.losses = losses;
@@ -363,6 +368,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
+    if (decision.used().stream().anyMatch(MergeDecision.Used::isLost) && !restores.isRuledOut()) {
+      throw new KafkaException("Input seems lost, and Kafka may have been restored from a backup");
+    }
     render(result, decision);
     List<byte[]> pane =
         rendered

@@ -94,7 +94,7 @@ public final class MergerReplicas implements AutoCloseable {
             context.manifest().firstWindowMs(),
             startedMs,
             ThreadLocalRandom.current().nextLong());
-    var log = new KafkaShardLog(context, shard, edges(), losses(), transactions(), turns);
+    var log = new KafkaShardLog(context, shard, edges(), losses(), transactions(), turns, restores);
     var task =
         new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes(), this::shareTurns);
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);

@@ -53,7 +53,8 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     var restores = new RestoreWatcher(context);
     closers.push(context.start("restores", restores)::abandon);
     replicas = new MergerReplicas(context, restores);
-    readerThreads = new ReaderThreads(context, cpu, plans, replicas::isPublishing);
+    readerThreads =
+        new ReaderThreads(context, cpu, plans, replicas::isPublishing, restores::isRuledOut);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
     closers.push(context.start("warm-up", warmUp)::close);
     membership = new GroupMembership(context, offer, readerThreads, replicas, plans, warmUp);

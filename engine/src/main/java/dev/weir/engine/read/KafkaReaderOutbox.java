@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,12 +46,17 @@ final class KafkaReaderOutbox implements Reader.Outbox {
       this.checkpoints = checkpoints;
       bytes = output.partials().stream().mapToLong(Partial::bytes).sum();
     }
+
+    boolean showsLoss() {
+      return output.samplingRecord().header().spans().stream().anyMatch(span -> span.lossy());
+    }
   }
 
   private final NodeContext context;
   private final Consumer<Map<Integer, Checkpoint>> onSaved;
   private final Runnable wakeReaderThread;
   private final long maxBytes;
+  private final BooleanSupplier mayRecordLoss;
   private final BestEffortSender misses;
   private final ArrayDeque<PendingOutput> savingSamplingRecord = new ArrayDeque<>();
   private final ArrayDeque<PendingOutput> savingPartials = new ArrayDeque<>();
@@ -60,7 +66,9 @@ final class KafkaReaderOutbox implements Reader.Outbox {
       NodeContext context,
       Consumer<Map<Integer, Checkpoint>> onSaved,
       Runnable wakeReaderThread,
-      long maxBytes) {
+      long maxBytes,
+      BooleanSupplier mayRecordLoss) {
+    this.mayRecordLoss = mayRecordLoss;
     this.context = context;
     this.onSaved = onSaved;
     this.wakeReaderThread = wakeReaderThread;
@@ -126,7 +134,8 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   /** Advances each unsaved output to its next step. */
   void pump() {
     while (!savingSamplingRecord.isEmpty()
-        && savingSamplingRecord.peek().unacknowledged.get() == 0) {
+        && savingSamplingRecord.peek().unacknowledged.get() == 0
+        && (!savingSamplingRecord.peek().showsLoss() || mayRecordLoss.getAsBoolean())) {
       PendingOutput pending = savingSamplingRecord.remove();
       savingPartials.add(pending);
       int shards = pending.refused ? 0 : pending.output.partials().size();

@@ -66,7 +66,8 @@ final class ReaderThread implements WorkerThread.Task {
       Consumer<Map<Integer, Checkpoint>> onSaved,
       BiConsumer<List<LentRange>, List<LentRange>> onLoansSaved,
       Runnable onBusy,
-      long outboxBytes) {}
+      long outboxBytes,
+      BooleanSupplier mayRecordLoss) {}
 
   /** What a reader thread is to read for others, and whether it may lend. */
   record Help(
@@ -101,7 +102,9 @@ final class ReaderThread implements WorkerThread.Task {
     endMs = context::endMs;
     meter = new ReaderCpuMeterAndThrottle(shared.cpu());
     input = context.source().connect();
-    outbox = new KafkaReaderOutbox(context, shared.onSaved(), input::wakeUp, shared.outboxBytes());
+    outbox =
+        new KafkaReaderOutbox(
+            context, shared.onSaved(), input::wakeUp, shared.outboxBytes(), shared.mayRecordLoss());
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(

@@ -78,7 +78,8 @@ public final class ReaderThreads implements AutoCloseable {
       NodeContext context,
       ReaderCpuBudget cpu,
       Supplier<LatestSamplePlans> plans,
-      BooleanSupplier publishes) {
+      BooleanSupplier publishes,
+      BooleanSupplier mayRecordLoss) {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
     long outboxBytes = context.heapFor(HeapShare.READERS_OUTBOXES) / mostReaderThreads;
@@ -97,7 +98,8 @@ public final class ReaderThreads implements AutoCloseable {
             this::reached,
             this::loansSaved,
             () -> onNews.run(),
-            outboxBytes);
+            outboxBytes,
+            mayRecordLoss);
   }
 
   private static int readerThreadsFor(double cpus) {

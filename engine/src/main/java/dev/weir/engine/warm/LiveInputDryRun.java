@@ -49,7 +49,7 @@ final class LiveInputDryRun implements AutoCloseable {
       Supplier<LatestSamplePlans> plans,
       List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
-    readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
+    readerThreads = new ReaderThreads(context, cpu, plans, () -> false, () -> true);
     statuses = new NodeStatusFollower(real, RECENT_REPORTS);
     hearOthers();
     askedMs = context.clock().nowMs();

@@ -86,6 +86,29 @@ class RestoreIT {
     }
   }
 
+  @Test
+  void theOutageOfANodeThatRanThroughItIsBilledOnceAccepted() throws Exception {
+    try (var job = WatchedJob.onALoneBroker(folder, true)) {
+      job.startNode();
+      backUp(job);
+      long lostMs = job.send();
+      job.awaitWatchPast(lostMs + 3 * WINDOW_MS);
+      job.broker.kill();
+      job.broker.restoreDisk();
+      job.cluster.startBrokers();
+      await().atMost(PATIENCE).until(() -> !job.node.isAlive());
+      job.startNode();
+      long laterMs = job.send();
+      for (long windowMs = lostMs; windowMs <= laterMs; windowMs += WINDOW_MS) {
+        job.awaitResult(windowMs);
+      }
+
+      WatchedJob.acceptAll(job.cluster.kafka());
+
+      assertThat(job.bill(lostMs + 2 * WINDOW_MS, laterMs + WINDOW_MS)).isEqualTo(1);
+    }
+  }
+
   private static void backUp(WatchedJob job) {
     job.broker.kill();
     job.broker.copyDisk();
