@@ -12,6 +12,7 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.loss.RestoreWatcher;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.status.NodeStatusFollower;
@@ -100,6 +101,7 @@ public final class GroupMembership implements WorkerThread.Task {
       CpuNeed need) {}
 
   private final NodeContext context;
+  private final RestoreWatcher restores;
   private final Offer offer;
   private final ReaderThreads readerThreads;
   private final MergerReplicas replicas;
@@ -142,7 +144,9 @@ public final class GroupMembership implements WorkerThread.Task {
       ReaderThreads readerThreads,
       MergerReplicas replicas,
       Supplier<LatestSamplePlans> plans,
-      JitWarmUp warmUp) {
+      JitWarmUp warmUp,
+      RestoreWatcher restores) {
+    this.restores = restores;
     this.context = context;
     this.offer = offer;
     this.readerThreads = readerThreads;
@@ -435,7 +439,7 @@ public final class GroupMembership implements WorkerThread.Task {
   /** One at a time. A commit is refused during a rebalance, and is then made again. */
   private void commit() {
     collectCheckpoints();
-    if (!committing && !uncommitted.isEmpty()) {
+    if (!committing && !restores.isSuspected() && !uncommitted.isEmpty()) {
       committing = true;
       Map<Integer, OffsetAndMetadata> sent = Map.copyOf(uncommitted);
       consumer.commitAsync(
@@ -464,6 +468,9 @@ public final class GroupMembership implements WorkerThread.Task {
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
+    if (restores.isSuspected()) {
+      return Map.of(); // Checkpoints beyond a restored log's end would show the next node a loss.
+    }
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     uncommitted.forEach((partition, at) -> offsets.put(at(partition), at));
     return offsets;

@@ -84,6 +84,11 @@ public final class RestoreWatcher implements WorkerThread.Task {
     return nowNs - doubtedNs > LONGEST_DOUBT_NS;
   }
 
+  /** Whether a restore has been found, or a loss has been seen that one might explain. */
+  public boolean isSuspected() {
+    return isRestored || (doubtedNs - checkedNs >= 0 && !isRuledOut());
+  }
+
   @Override
   public void step() {
     thread = Thread.currentThread();

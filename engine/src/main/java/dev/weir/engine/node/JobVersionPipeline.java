@@ -57,7 +57,8 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
         new ReaderThreads(context, cpu, plans, replicas::isPublishing, restores::isRuledOut);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
     closers.push(context.start("warm-up", warmUp)::close);
-    membership = new GroupMembership(context, offer, readerThreads, replicas, plans, warmUp);
+    membership =
+        new GroupMembership(context, offer, readerThreads, replicas, plans, warmUp, restores);
     // These close in reverse: reader threads save their work, membership commits it and leaves, and
     // replicas stop last.
     closers.push(replicas::close);
