@@ -368,8 +368,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
-    if (decision.used().stream().anyMatch(MergeDecision.Used::isLost) && !restores.isRuledOut()) {
-      throw new KafkaException("Input seems lost, and Kafka may have been restored from a backup");
+    boolean showsLoss = decision.used().stream().anyMatch(MergeDecision.Used::isLost);
+    if (restores.isSuspected()
+        || (showsLoss && !restores.isRuledOut())
+        || !consumer.ledger().mayBeContinued(restores::isRuledOut)) {
+      throw new KafkaException("Kafka may have been restored from a backup");
     }
     render(result, decision);
     List<byte[]> pane =

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -70,6 +71,8 @@ public final class Ledger<T> {
   private final Predicate<ConsumerRecord<byte[], byte[]>> isForeign;
 
   private Optional<T> last = Optional.empty();
+  private long furthestOffset = -1;
+  private boolean wasCutBack;
   private long lastOffset = -1;
   private boolean inDoubt = true;
 
@@ -161,10 +164,22 @@ public final class Ledger<T> {
    * replaced or cut back, and is read again.
    */
   public void expectClaimAt(long offset, TopicReader reader) {
+    wasCutBack |= offset <= furthestOffset;
+    furthestOffset = offset;
     if (reader.position(partition) > offset) {
       doubt();
       reader.readFrom(partition, 0);
     }
+  }
+
+  /**
+   * Whether its writer may go on from what it remembers. If a claim has landed on an offset that
+   * was read before, then only the ledger lost its tail, or else all of Kafka was restored. In that
+   * case the windows that it remembers are no longer published.
+   */
+  public boolean mayBeContinued(BooleanSupplier isRestoreRuledOut) {
+    wasCutBack = wasCutBack && !isRestoreRuledOut.getAsBoolean();
+    return !wasCutBack;
   }
 
   /** Takes the partition's next committed record, and gives the new state if it is one. */
@@ -172,6 +187,7 @@ public final class Ledger<T> {
     boolean isAnothers = isForeign.test(record);
     inDoubt |= record.offset() <= lastOffset || isAnothers;
     lastOffset = record.offset();
+    furthestOffset = Math.max(furthestOffset, lastOffset);
     if (isAnothers || !isKeyed(record, kind.stateKey)) {
       return Optional.empty();
     }
