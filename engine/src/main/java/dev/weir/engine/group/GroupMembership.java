@@ -126,6 +126,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private long releaseAtMs = Long.MAX_VALUE;
   private long handedOverMs;
   private boolean committing;
+  private long committedNs = System.nanoTime();
   private volatile LeaderZones leaders = LeaderZones.UNKNOWN;
   private long zonesSeenMs;
   private final AtomicLong assignments = new AtomicLong();
@@ -439,7 +440,7 @@ public final class GroupMembership implements WorkerThread.Task {
   /** One at a time. A commit is refused during a rebalance, and is then made again. */
   private void commit() {
     collectCheckpoints();
-    if (!committing && !restores.isSuspected() && !uncommitted.isEmpty()) {
+    if (!committing && !restores.isPossibleSince(committedNs) && !uncommitted.isEmpty()) {
       committing = true;
       Map<Integer, OffsetAndMetadata> sent = Map.copyOf(uncommitted);
       consumer.commitAsync(
@@ -447,6 +448,7 @@ public final class GroupMembership implements WorkerThread.Task {
           (offsets, error) -> {
             committing = false;
             if (error == null) {
+              committedNs = System.nanoTime();
               sent.forEach(uncommitted::remove);
             }
           });
@@ -468,7 +470,7 @@ public final class GroupMembership implements WorkerThread.Task {
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
-    if (restores.isSuspected()) {
+    if (restores.isPossibleSince(committedNs)) {
       return Map.of(); // Checkpoints beyond a restored log's end would show the next node a loss.
     }
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();

@@ -49,6 +49,9 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private volatile boolean isAwaited;
   private volatile Thread thread;
 
+  /** Whether Kafka is up, and would not answer the last check. */
+  private volatile boolean isRefused;
+
   /** When {@link #isRuledOut} was first asked since the last check. */
   private volatile long doubtedNs = checkedNs - 1;
 
@@ -84,6 +87,13 @@ public final class RestoreWatcher implements WorkerThread.Task {
     return nowNs - doubtedNs > LONGEST_DOUBT_NS;
   }
 
+  /** Whether Kafka may have been restored since it last answered the caller. */
+  public boolean isPossibleSince(long answeredNs) {
+    long nowNs = System.nanoTime();
+    return isSuspected()
+        || (nowNs - answeredNs > RECENT_NS && nowNs - checkedNs > RECENT_NS && !isRefused);
+  }
+
   /** Whether a restore has been found, or a loss has been seen that one might explain. */
   public boolean isSuspected() {
     return isRestored || (doubtedNs - checkedNs >= 0 && !isRuledOut());
@@ -105,10 +115,12 @@ public final class RestoreWatcher implements WorkerThread.Task {
                     doubt.advice(context.kafka().bootstrap(), context.topics().namespace())));
       }
       checkedNs = askedNs;
+      isRefused = false;
       isAwaited = false;
     } catch (RetriableException | InterruptException e) {
       LOG.debug("Cannot tell yet whether Kafka has been restored", e);
     } catch (KafkaException e) {
+      isRefused = true;
       LOG.warn("Cannot tell whether Kafka has been restored: {}", e.toString());
       WorkerThread.rest(ANSWER_MS);
     }
