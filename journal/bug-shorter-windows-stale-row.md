@@ -6,8 +6,7 @@ Found by an independent trial of tables and sources.
 
 **Cause.** Rows are settled up to 20 s ahead, and a change gave 8 s of notice.
 
-**Fix.** A change that shortens that lead gives it as further notice.
-
-**Cost.** Such a change begins up to 20 s later, and then at the next common boundary.
+**Fix.** Beyond 5 s ahead, time is settled only up to the start of a pane. A change begins at such a start, so the panes after its first are still open.
+The first fix gave such changes more notice instead, which delayed them by up to 20 s.
 
 **Tests.** `SettlingScheduleTest`.

@@ -15,7 +15,6 @@ import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.engine.status.NodeStatus;
-import dev.weir.engine.table.SettlingSchedule;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.WriterIds;
 import dev.weir.engine.transaction.WriterTimeouts;
@@ -261,12 +260,7 @@ public final class JobChanger {
 
   private long boundaryMs(JobHistory history, Job nextJob, long notBeforeMs) {
     ChangeBoundary boundary = new ChangeBoundary(new CompiledJobVersions(() -> history), nextJob);
-    long ofTablesMs =
-        history.unfinished().stream()
-            .mapToLong(version -> SettlingSchedule.noticeMs(history.outline(version), nextJob))
-            .max()
-            .orElse(0);
-    long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS + ofTablesMs, notBeforeMs);
+    long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, notBeforeMs);
     return switch (seam) {
       case EXACT -> boundary.firstWithoutOverlapMs(earliestMs);
       case OVERLAPPING -> boundary.firstMs(earliestMs);

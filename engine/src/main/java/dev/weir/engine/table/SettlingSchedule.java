@@ -1,8 +1,7 @@
 package dev.weir.engine.table;
 
-import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowArithmetic;
-import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.TableHistory;
 import java.util.List;
 
 /**
@@ -11,7 +10,7 @@ import java.util.List;
  *
  * @param paneLengthsMs of the versions of the job that need the table
  */
-public record SettlingSchedule(List<Long> paneLengthsMs) {
+record SettlingSchedule(List<Long> paneLengthsMs) {
 
   /** However long panes are, a step settles more of them this often. */
   static final long LONGEST_STEP_MS = 10_000;
@@ -19,17 +18,8 @@ public record SettlingSchedule(List<Long> paneLengthsMs) {
   private static final long LEAST_LEAD_MS = 900;
   private static final long MOST_LEAD_MS = 20_000;
 
-  /**
-   * How long before a change of job its nodes must know of it. Until then they may settle rows
-   * further ahead than the next job's panes allow.
-   */
-  public static long noticeMs(Job running, Job next) {
-    long leadMs = new SettlingSchedule(List.of(running.windowLengthMs())).leadMs();
-    boolean shortens = new SettlingSchedule(List.of(next.windowLengthMs())).leadMs() < leadMs;
-    return shortens && !FollowedTable.of(running).isEmpty() && !FollowedTable.of(next).isEmpty()
-        ? leadMs
-        : 0;
-  }
+  /** Less than the notice of a change of job, whose panes may start at any time after that. */
+  private static final long SURE_LEAD_MS = 5000;
 
   long leadMs() {
     long shortestMs = paneLengthsMs.stream().min(Long::compare).orElseThrow();
@@ -45,10 +35,27 @@ public record SettlingSchedule(List<Long> paneLengthsMs) {
     return earliestMs;
   }
 
+  /** How far a copy settles panes that is fresh as of a time. */
+  long settledBy(long freshMs) {
+    long lastPaneMs = earliestLike(freshMs + leadMs() + 1) - 1;
+    return Math.max(lastPaneMs, freshMs + Math.min(leadMs(), SURE_LEAD_MS));
+  }
+
+  /** A history needs its next step when this time is a lead away. */
+  long nextDueMs(TableHistory history) {
+    long reachedMs = Math.max(history.settledMs(), history.source().freshMs() + leadMs());
+    return Math.min(paneAfter(history.settledMs()), reachedMs + LONGEST_STEP_MS);
+  }
+
   /** The first time after one at which a pane starts, or a step is due in any case. */
   long nextAfter(long settledMs) {
+    return Math.min(paneAfter(settledMs), settledMs + LONGEST_STEP_MS);
+  }
+
+  private long paneAfter(long settledMs) {
     return paneLengthsMs.stream()
         .mapToLong(lengthMs -> WindowArithmetic.floor(settledMs, lengthMs) + lengthMs)
-        .reduce(settledMs + LONGEST_STEP_MS, Math::min);
+        .min()
+        .orElseThrow();
   }
 }

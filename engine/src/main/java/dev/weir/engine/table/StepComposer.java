@@ -76,7 +76,7 @@ final class StepComposer {
             || restatement != null
             || step.completesFromMs() != TableStep.NEVER
             || (history.chapter().isWhole()
-                && step.settledMs() >= schedule.nextAfter(history.settledMs()));
+                && step.source().freshMs() + schedule.leadMs() >= schedule.nextDueMs(history));
     return saysSomething ? Optional.of(step) : Optional.empty();
   }
 
@@ -89,7 +89,7 @@ final class StepComposer {
       fromMs = hadHistory.getAsBoolean() ? freshMs : Long.MIN_VALUE;
     }
     boolean begins = history.lastOffset() == TableStep.NO_OFFSET;
-    return step(begins, fromMs, freshMs + schedule.leadMs(), copier.reach(), changes);
+    return step(begins, fromMs, schedule.settledBy(freshMs), copier.reach(), changes);
   }
 
   private TableStep later(SettlingSchedule schedule, long nowMs) {
@@ -115,7 +115,7 @@ final class StepComposer {
       waiting = null;
       reach = copier.reach();
       // Never on rows that may be stale, since answers from those would pass for exact.
-      settledMs = Math.max(settledMs, reach.freshMs() + schedule.leadMs());
+      settledMs = Math.max(settledMs, schedule.settledBy(reach.freshMs()));
     }
     // Only the last version of each row is stated again, so none may hold from after the chapter.
     boolean completes =

@@ -243,7 +243,7 @@ final class TableKeeper implements WorkerThread.Task {
     if (!history.chapter().isWhole()) {
       return (double) (nowMs - lastStepMs) > 2 * stepsInAt * LONGEST_SILENCE_MS;
     }
-    return (double) (times.nextAfter(history.settledMs()) - nowMs) < marginMs
+    return (double) (times.nextDueMs(history) - nowMs) < marginMs
         && (double) (nowMs - lastStepMs) > Math.min(marginMs, LONGEST_SILENCE_MS);
   }
 
