@@ -119,10 +119,13 @@ final class ArrowBody {
     return new Node(node.nulls, List.of(node.buffers.get(0), node.buffers.get(1), data));
   }
 
-  private Node indexes(short[] indexes) {
+  /** Polars checks an index even under a null, and refuses a negative one. */
+  private Node indexes(short[] given) {
+    short[] indexes = given.clone();
     BitSet nulls = new BitSet();
     for (int row = 0; row < rows; row++) {
       if (indexes[row] == Texts.NULL) {
+        indexes[row] = 0;
         nulls.set(row);
       }
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +78,19 @@ class ResultBlockTest {
         .isEqualTo(rows);
     assertThat(streams.stream().mapToInt(each -> each.length).sum()).isLessThan(15 * rows.size());
     assertThat(parse(streams.get(0)).published().columns().isExact(0)).isTrue();
+  }
+
+  @Test
+  void theIndexUnderANullIsNotNegative() {
+    var isNull =
+        new Row(Collections.singletonList(null), List.of(Bound.exact(1)), Basis.EXACT, Set.of());
+    byte[] stream =
+        named(List.of(exact("a", 1), exact("b", 1), exact("c", 1), isNull, exact("c", 1)))
+            .toArrow()
+            .get(0);
+
+    assertThat(stream).containsSequence(0, 0, 1, 0, 2, 0, 0, 0, 2, 0);
+    assertThat(json(parse(stream)).get(2)).contains("\"name\":null");
   }
 
   @Test
