@@ -13,6 +13,8 @@ import dev.weir.engine.adhoc.RoundReaders;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
+import dev.weir.query.binary.SavedSchema;
+import dev.weir.query.table.FollowedTable;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -199,6 +201,9 @@ final class QueryCommand implements Callable<Integer> {
           return Optional.empty();
         }
         long nowMs = uptimeMs();
+        if (readers.rounds() == 0 && nowMs >= limitMs) {
+          requireRegistry(query.job());
+        }
         if (isWatched && readers.rounds() > 0 && nowMs >= drawAtMs) {
           view.draw(readers.answer());
           drawAtMs = nowMs + Math.max(DRAWING_MS, 10 * (uptimeMs() - nowMs));
@@ -206,6 +211,16 @@ final class QueryCommand implements Callable<Integer> {
       }
     }
     return Optional.of(readers.answer());
+  }
+
+  private static void requireRegistry(Job job) {
+    for (String address : FollowedTable.allRegistriesOf(job)) {
+      if (SavedSchema.isAwaited(address)) {
+        throw new SetupException(
+            "Nothing could be read in time, since the schema registry at %s does not answer."
+                .formatted(address));
+      }
+    }
   }
 
   private static long uptimeMs() {

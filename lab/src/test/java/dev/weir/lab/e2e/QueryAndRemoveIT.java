@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,6 +51,34 @@ class QueryAndRemoveIT {
   /** Without the times. */
   private static List<String> rows(String output) {
     return BillsIT.rowsOf(output).map(line -> line.split(",", 3)[2]).toList();
+  }
+
+  @Test
+  void aTimeLimitHoldsWhileTheRegistryIsDown() throws Exception {
+    long fromMs = System.currentTimeMillis() - 600_000;
+    try (Site site = new Site(folder);
+        var silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      producer.send(new ProducerRecord<>(site.input(), 0, fromMs, "key", "\0\0\0\0\1\2")).get();
+      String registry = "http://127.0.0.1:" + silent.getLocalPort();
+      var job =
+          site.write("avro.yaml", "format: avro\nregistry: " + registry + "\n" + site.jobText());
+
+      MistakesIT.assertExplained(
+          site.start(
+              "query",
+              "--job",
+              job,
+              "--from",
+              fromMs,
+              "--to",
+              fromMs + 1000,
+              "--within",
+              "1s",
+              "SELECT COUNT(*) FROM " + site.input()),
+          "in time, since the schema registry at " + registry);
+    }
   }
 
   @Test

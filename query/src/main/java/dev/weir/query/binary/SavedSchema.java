@@ -54,6 +54,11 @@ public final class SavedSchema {
     return !Registered.areAlike(SchemaCache.at(address).copiesOf(id));
   }
 
+  /** Whether events are waiting for a registry that does not answer. */
+  public static boolean isAwaited(String address) {
+    return SchemaCache.at(address).isFailing();
+  }
+
   public static void setPatience(String address, RegistryPatience patience) {
     SchemaCache.at(address).setPatience(patience);
   }

@@ -308,6 +308,11 @@ final class SchemaCache {
     return Optional.ofNullable(known.get(id));
   }
 
+  /** Whether the last question about an id that has no copy went unanswered. */
+  boolean isFailing() {
+    return failing;
+  }
+
   void setPatience(RegistryPatience next) {
     if (patience != next) {
       patience = next;
