@@ -57,7 +57,7 @@ class DemoIT {
     ChildProcess child = ChildProcess.start(command, folder.resolve("release.log"));
     assertThat(child.awaitExit(Duration.ofMinutes(2))).as(child::output).isZero();
     try (var made = Files.newDirectoryStream(place, "weir-[0-9]*.tar.gz")) {
-      return Path.of(made.iterator().next().toString().replace(".tar.gz", "/bin/weir"));
+      return Path.of(made.iterator().next().toString().replace(".tar.gz", "/weir"));
     }
   }
 
