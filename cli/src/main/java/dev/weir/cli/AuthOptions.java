@@ -42,7 +42,7 @@ final class AuthOptions {
   @Option(
       names = "--jwt-max-hours",
       paramLabel = "N",
-      description = "Refuse tokens that have longer than this to run. Default: ${DEFAULT-VALUE}.")
+      description = "Refuse tokens that last longer than this. Default: ${DEFAULT-VALUE}.")
   private int maxHours = TokenVerifier.DEFAULT_MAX_HOURS;
 
   @Option(

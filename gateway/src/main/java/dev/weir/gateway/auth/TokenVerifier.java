@@ -142,7 +142,10 @@ public final class TokenVerifier implements AutoCloseable {
     return tokens;
   }
 
-  /** Sets how long a token may have left to run. Call it before any is verified. */
+  /**
+   * Sets how long a token may last, from its {@code iat} or else from now. Call it before any is
+   * verified.
+   */
   public TokenVerifier lastingAtMost(Duration life) {
     longestLife = life;
     return this;
@@ -171,9 +174,12 @@ public final class TokenVerifier implements AutoCloseable {
       return Optional.empty();
     }
     long nowMs = System.currentTimeMillis();
-    long latestMs = nowMs + longestLife.plus(CLOCK_SKEW).toMillis();
     try {
-      return Optional.of(grants.in(processor.process(token, null)))
+      JWTClaimsSet claims = processor.process(token, null);
+      long issuedMs =
+          claims.getIssueTime() == null ? nowMs : claims.getIssueTime().toInstant().toEpochMilli();
+      long latestMs = Math.min(nowMs, issuedMs) + longestLife.plus(CLOCK_SKEW).toMillis();
+      return Optional.of(grants.in(claims))
           .filter(access -> access.expiresMs() > nowMs && access.expiresMs() <= latestMs);
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       // The parser throws unchecked exceptions too, as for a header that is the JSON value null.
@@ -228,6 +234,7 @@ public final class TokenVerifier implements AutoCloseable {
             .issuer(parties.issuer().orElse(null))
             .subject(access.subject().orElse(null))
             .audience(parties.audience())
+            .issueTime(Date.from(Instant.now()))
             .expirationTime(Date.from(Instant.ofEpochMilli(access.expiresMs())));
     if (access.reader()) {
       claims.claim(
