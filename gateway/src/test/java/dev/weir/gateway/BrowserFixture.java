@@ -121,4 +121,35 @@ abstract class BrowserFixture {
         .orElseGet(
             () -> abort("No " + program + " on PATH. Install chromium and chromium-driver."));
   }
+
+  Log.Draft window(int nth) {
+    return scene.log.window(nth, 0);
+  }
+
+  void open(String fragment) {
+    browser.get(served.gateway.url() + "/" + fragment);
+  }
+
+  /** An empty zone is the machine's own. */
+  static void beIn(String zone) {
+    browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", zone));
+  }
+
+  static void click(String selector) {
+    eventually(() -> browser.findElement(By.cssSelector(selector)).click());
+  }
+
+  static boolean overflows(String selector) {
+    return (Boolean)
+        browser.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].some(e => e.scrollWidth > e.clientWidth)",
+            selector);
+  }
+
+  static List<String> download(String part, String name) throws IOException {
+    Path file = downloads.resolve(name);
+    browser.findElement(By.cssSelector(part)).findElement(By.xpath(".//button[.='CSV']")).click();
+    eventually(() -> assertThat(file).isNotEmptyFile());
+    return Files.readAllLines(file);
+  }
 }

@@ -77,8 +77,16 @@ public final class Log {
   }
 
   /** A store that has read this log from its start. */
+  public ResultStore storeOfOwnJob() {
+    return store(job, Long.MAX_VALUE);
+  }
+
   public ResultStore store(long budgetBytes) {
-    ResultStore store = new ResultStore(JOB, nextOffsets.length, firstMs, budgetBytes);
+    return store(JOB, budgetBytes);
+  }
+
+  private ResultStore store(Job first, long budgetBytes) {
+    ResultStore store = new ResultStore(first, nextOffsets.length, firstMs, budgetBytes);
     store.loaded(ResultsCursor.start(nextOffsets.length), 0);
     return store;
   }

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.store.ResultStore;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -252,36 +249,5 @@ class ManagerTasksIT extends BrowserFixture {
     browser.findElement(By.cssSelector(".leaders input[type=search]")).sendKeys("c17", Keys.ENTER);
 
     see(".by-part", "east\t$0.17");
-  }
-
-  private Log.Draft window(int nth) {
-    return scene.log.window(nth, 0);
-  }
-
-  private void open(String fragment) {
-    browser.get(served.gateway.url() + "/" + fragment);
-  }
-
-  /** An empty zone is the machine's own. */
-  private static void beIn(String zone) {
-    browser.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", zone));
-  }
-
-  private static void click(String selector) {
-    eventually(() -> browser.findElement(By.cssSelector(selector)).click());
-  }
-
-  private static boolean overflows(String selector) {
-    return (Boolean)
-        browser.executeScript(
-            "return [...document.querySelectorAll(arguments[0])].some(e => e.scrollWidth > e.clientWidth)",
-            selector);
-  }
-
-  private static List<String> download(String part, String name) throws IOException {
-    Path file = downloads.resolve(name);
-    browser.findElement(By.cssSelector(part)).findElement(By.xpath(".//button[.='CSV']")).click();
-    eventually(() -> assertThat(file).isNotEmptyFile());
-    return Files.readAllLines(file);
   }
 }

@@ -1,12 +1,15 @@
 package dev.weir.gateway.health;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,19 +103,24 @@ public final class JobHealth {
         .toList();
   }
 
-  /** Empty until the gateway has the day's totals. */
+  /** That of the query which has most. Empty until the gateway has the day's totals. */
   public Optional<Backlog> backlog() {
-    return latestEndMs(leadQuery())
-        .map(
-            toMs -> {
-              long fromMs = Math.max(store.versions().firstPositionMs(leadQuery()), toMs - DAY_MS);
-              WindowCountsByCertainty counts = store.totals().counts(leadQuery(), fromMs, toMs);
-              return new Backlog(
-                  counts.estimated(),
-                  counts.open(),
-                  counts.recounted(),
-                  store.exactByMs(counts, toMs).orElse(null));
-            });
+    Job job = store.job();
+    return job.queries().stream()
+        .filter(
+            query -> query.equals(leadQuery()) || !new TotalsRules(job, query).names().isEmpty())
+        .flatMap(query -> latestEndMs(query).map(toMs -> backlog(query, toMs)).stream())
+        .max(Comparator.comparingInt(backlog -> backlog.estimated + backlog.open));
+  }
+
+  private Backlog backlog(Query query, long toMs) {
+    long fromMs = Math.max(store.versions().firstPositionMs(query), toMs - DAY_MS);
+    WindowCountsByCertainty counts = store.totals().counts(query, fromMs, toMs);
+    return new Backlog(
+        counts.estimated(),
+        counts.open(),
+        counts.recounted(),
+        store.exactByMs(counts, toMs).orElse(null));
   }
 
   /** All queries are made from the same panes, so one stands for them all. */

@@ -3,26 +3,46 @@ import { card, cells, element, fill, table } from './dom.js';
 import * as words from './words.js';
 
 const MOST_ROWS = 6;
+const MINUTE_MS = 60_000;
 
-/** Each covers the last minute, and is fetched again when that has passed. */
-export function breakdowns(view) {
-  const node = element('div.columns');
-  const refresh = async () => fill(node, await Promise.all(view.query.breakdowns.map(field => breakdown(view, field))));
-  refresh();
-  view.every(60_000, refresh);
-  return node;
+/** Each covers the period's last minute, and is fetched again when a minute has passed. */
+export class Breakdowns {
+  node = element('div.columns.breakdowns');
+  #range;
+
+  constructor(view) {
+    this.view = view;
+    // No summary comes for a query without totals, nor can a period be chosen.
+    if (!view.totalled.length || view.query.selective) this.#cover({ last: '1m', ...(view.period.toMs && { to: view.period.toMs }) });
+    view.every(MINUTE_MS, () => this.#range && this.#refresh());
+  }
+
+  receive({ windows, from, to }) {
+    if (windows) this.#cover({ from: Math.max(from, to - Math.max(MINUTE_MS, this.view.query.window.slide_ms)), to });
+  }
+
+  #cover(range) {
+    const isFirst = !this.#range;
+    this.#range = range;
+    if (isFirst) this.#refresh();
+  }
+
+  async #refresh() {
+    fill(this.node, await Promise.all(this.view.query.breakdowns.map(field => breakdown(this.view, field, this.#range))));
+  }
 }
 
-async function breakdown(view, field) {
+async function breakdown(view, field, range) {
   const title = `By ${words.noun(field)}`;
   try {
-    const totals = await view.ask('breakdown', { by: field, last: '1m', top: MOST_ROWS });
+    const totals = await view.ask('breakdown', { by: field, ...range, top: MOST_ROWS });
     const measures = view.job.queries.find(query => query.name === totals.query).measures.filter(measure => measure.has_total);
     const rows = totals.rows.map(row => element('tr', null,
       cells(words.valueName(row.group[field]), ...measures.map(measure => words.figure(measure, row.measures[measure.name])))));
-    const note = `the minute to ${words.clock(totals.to)}${totals.groups > rows.length ? ` · the largest of ${totals.groups}` : ''}`;
     const headings = [field, ...measures.map(measure => measure.name)].map(words.label);
-    return card(title, note, rows.length ? table(headings, rows) : element('p.soft', null, 'No events were seen.'));
+    return card(`${title}, only the ${words.duration(totals.to - totals.from)} to ${words.day(totals.to)}, ${words.clock(totals.to)}`,
+      totals.groups > rows.length && `the largest of ${totals.groups}`,
+      rows.length ? table(headings, rows) : element('p.soft', null, 'No events were seen.'));
   } catch (problem) {
     return card(title, null, element('p.soft', null, problem.message));
   }

@@ -34,9 +34,11 @@ export class Comparison {
     if (range !== this.#range || view.signal.aborted) return;
     if (!found.rows) return void fill(this.#table, element('p.soft', null, found.message));
     const totals = this.values.map(value => found.rows.find(row => String(row.group[view.field] ?? '') === value));
+    // The largest comes first, as in the CSV.
+    const place = i => (totals[i] ? found.rows.indexOf(totals[i]) : found.rows.length);
     fill(this.#note, words.period(view.period.name, summary));
     fill(this.#table, table([words.label(view.field), ...view.totalled.map(measure => words.label(measure.name)), ''],
-      this.values.map((value, i) => this.#row(value, totals[i], i))));
+      [...this.values.keys()].sort((a, b) => place(a) - place(b)).map(i => this.#row(this.values[i], totals[i], i))));
     this.curves.receive(found, totals);
   }
 

@@ -59,7 +59,7 @@ export function toast(text) {
   toastTimer = setTimeout(() => (node.hidden = true), 5000);
 }
 
-const CONNECTION = { connecting: 'Connecting', live: 'Live', waiting: 'Waiting', disconnected: 'Disconnected' };
+const CONNECTION = { connecting: 'Connecting', live: 'Live', idle: 'No input', waiting: 'Waiting', disconnected: 'Disconnected' };
 
 /** Shows whether what is on the page is current and, if it is not, why. */
 export function showConnection(state, why) {
@@ -73,11 +73,17 @@ export function showTrouble(problem) {
 }
 
 /** The address of the current view with some parameters changed; undefined removes one, and a list repeats it. */
-export function link(changes) {
-  const params = new URLSearchParams(location.hash.slice(1));
+export function link(changes, from = location.hash) {
+  const params = new URLSearchParams(from.slice(1));
   for (const [name, value] of Object.entries(changes)) {
     params.delete(name);
     [value ?? []].flat().forEach(each => params.append(name, each));
   }
   return `#${params}`;
+}
+
+/** Changes the address, and the view's links, without showing the view afresh. */
+export function keepInAddress(changes) {
+  history.replaceState(null, '', link(changes));
+  for (const anchor of document.querySelectorAll('#view a[href^="#"]')) anchor.setAttribute('href', link(changes, anchor.hash));
 }

@@ -1,6 +1,6 @@
 // The table of the values of the first group field (campaigns) that the token covers.
 import { get } from './api.js';
-import { cells, element, fill, link, table, toast } from './dom.js';
+import { cells, element, fill, keepInAddress, link, table, toast } from './dom.js';
 import * as words from './words.js';
 
 const LISTED = 20;
@@ -10,10 +10,6 @@ const TYPING_MS = 250;
 const REST_FACTOR = 20;
 
 const MOST_DOWNLOADED = 10_000;
-
-// These outlive the view, so that picking from the list does not reset it.
-let search = '';
-let sort = '';
 
 /** Totals by the first group field or, for a query that has no totals, the latest window's values. */
 export async function find(query, params, signal) {
@@ -28,6 +24,8 @@ export async function find(query, params, signal) {
 export class Leaders {
   #note = element('small');
   #list = element('div.found');
+  #search;
+  #sort;
   #summary;
   #typing;
   #restsUntilMs = 0;
@@ -39,11 +37,14 @@ export class Leaders {
     this.thing = words.noun(view.field);
     const [first, ...rest] = view.totalled;
     this.measures = [first, rest.find(measure => measure.kind === 'ratio') ?? rest[0]].filter(Boolean);
-    if (![view.field, ...this.measures.map(measure => measure.name)].includes(sort.replace(/^-/, ''))) sort = '';
+    const sort = view.params.get('sort') ?? '';
+    this.#sort = [view.field, ...this.measures.map(measure => measure.name)].includes(sort.replace(/^-/, '')) ? sort : '';
+    this.#search = view.params.get('search') ?? '';
     const input = element('input', {
-      type: 'search', placeholder: `Find a ${this.thing}`, 'aria-label': `Find a ${this.thing}`, value: search,
+      type: 'search', placeholder: `Find a ${this.thing}`, 'aria-label': `Find a ${this.thing}`, value: this.#search,
       oninput: () => {
-        search = input.value.trim();
+        this.#search = input.value.trim();
+        keepInAddress({ search: this.#search || undefined });
         clearTimeout(this.#typing);
         this.#typing = setTimeout(() => this.#refresh(), TYPING_MS);
       },
@@ -61,7 +62,7 @@ export class Leaders {
     const moved = summary.from !== this.#summary?.from;
     this.#summary = summary;
     // The stream brings only the largest. Any other list costs a request, and says how old it is.
-    if ((!search && !sort) || moved || Date.now() >= this.#restsUntilMs) this.#refresh();
+    if ((!this.#search && !this.#sort) || moved || Date.now() >= this.#restsUntilMs) this.#refresh();
     else this.#redraw?.();
   }
 
@@ -69,35 +70,39 @@ export class Leaders {
     return this.#summary ? { from: this.#summary.from, to: this.#summary.to } : this.view.period.params;
   }
 
+  #question() {
+    return { ...this.#range(), search: this.#search, ...(this.#sort && { sort: this.#sort }) };
+  }
+
   /** All that match, in the order of the list. */
   #download() {
     const { field, query } = this.view;
     if (this.#count > MOST_DOWNLOADED) toast(`The file has the first ${words.whole(MOST_DOWNLOADED)}. Search for fewer, or use “weir bill” for all.`);
-    this.view.download('totals', { by: field, ...this.#range(), search, ...(sort && { sort }) }, `${query.name}-totals`);
+    this.view.download('totals', { by: field, ...this.#question() }, `${query.name}-totals`);
   }
 
   /** It asks afresh, since the list may still be that of an earlier search. A whole name beats a longer one that contains it. */
   async #openBestMatch() {
     const { query, field, signal } = this.view;
-    const typed = search;
+    const typed = this.#search;
     if (!typed) return;
-    const ask = params => find(query, { ...this.#range(), search: typed, ...params }, signal).then(found => found.rows, () => []);
-    const lists = await Promise.all([ask({ top: LISTED, ...(sort && { sort }) }), ask({ [`group.${field}`]: typed })]);
+    const ask = params => find(query, { ...this.#question(), ...params }, signal).then(found => found.rows, () => []);
+    const lists = await Promise.all([ask({ top: LISTED }), ask({ [`group.${field}`]: typed })]);
     const values = lists.flat().map(row => String(row.group[field] ?? ''));
     const pick = values.find(value => value === typed) ?? values.find(value => value.toLowerCase() === typed.toLowerCase()) ?? values[0];
-    if (pick !== undefined && typed === search && !signal.aborted) location.assign(link({ pick, focus: undefined }));
+    if (pick !== undefined && typed === this.#search && !signal.aborted) location.assign(this.view.linkTo(pick));
   }
 
   async #refresh() {
-    const asked = { search, sort };
+    const [search, sort] = [this.#search, this.#sort];
     if (!search && !sort && this.#summary) {
       const { groups, leaders } = this.#summary;
       return this.#draw(groups, leaders, words.period(this.view.period.name, this.#summary));
     }
     const askedMs = Date.now();
-    const found = await find(this.view.query, { ...this.#range(), top: LISTED, search, ...(sort && { sort }) }, this.view.signal).catch(problem => problem);
+    const found = await find(this.view.query, { ...this.#question(), top: LISTED }, this.view.signal).catch(problem => problem);
     this.#restsUntilMs = askedMs + REST_FACTOR * (Date.now() - askedMs);
-    if (asked.search !== search || asked.sort !== sort) return;
+    if (search !== this.#search || sort !== this.#sort) return;
     if (found.rows) this.#draw(found.groups, found.rows, found.to && `as of ${words.clock(found.to)}`);
     else fill(this.#list, element('p.soft', null, found.message));
   }
@@ -107,21 +112,21 @@ export class Leaders {
     this.#count = count;
     this.#redraw = () => this.#draw(count, rows, when);
     const size = row => row.measures?.[this.measures[0].name].estimate ?? 0;
-    const howMany = `${count > rows.length ? `the ${sort ? 'first' : 'largest'} ${rows.length} of ` : ''}${words.whole(count)} ${count === 1 ? this.thing : words.plural(this.thing)}`;
+    const howMany = `${count > rows.length ? `the ${this.#sort ? 'first' : 'largest'} ${rows.length} of ` : ''}${words.whole(count)} ${count === 1 ? this.thing : words.plural(this.thing)}`;
     fill(this.#note, [howMany, when].filter(Boolean).join(' · '));
     const lines = rows.map(listed => {
       const value = String(listed.group[field] ?? '');
       // However old the list is, the picked value has the figure that the headline has.
       const row = value === pick && this.#summary?.pick_seen ? this.#summary.total : listed;
       return element(value === pick ? 'tr.focused' : 'tr', null, cells(
-        element('a', { href: link({ pick: value, focus: undefined }) }, words.short(words.valueName(listed.group[field])),
+        element('a', { href: this.view.linkTo(value) }, words.short(words.valueName(listed.group[field])),
           size(listed) > 0 && element('span.bar', { style: { width: `${(100 * size(listed)) / Math.max(...rows.map(size))}%` } })),
         ...this.measures.map(measure => words.figure(measure, row.measures[measure.name])),
         this.measures.length > 0 && value !== pick && this.#compareBox(value)));
     });
     const headings = [field, ...this.measures.map(measure => measure.name)].map(name => this.#heading(name));
     fill(this.#list, lines.length ? table([...headings, this.measures.length > 0 && 'Compare'], lines)
-      : element('p.soft', null, search ? `No ${this.thing} matches.` : 'None has events in this period.'));
+      : element('p.soft', null, this.#search ? `No ${this.thing} matches.` : 'None has events in this period.'));
   }
 
   #compareBox(value) {
@@ -135,12 +140,13 @@ export class Leaders {
   #heading(name) {
     if (!this.measures.length) return words.label(name);
     const usual = `-${this.measures[0].name}`;
-    const current = sort || usual;
+    const current = this.#sort || usual;
     const arrow = current === name ? ' ↑' : current === `-${name}` ? ' ↓' : '';
     const onclick = () => {
       const ascending = arrow ? current !== name : name === this.view.field;
-      sort = ascending ? name : `-${name}`;
-      if (sort === usual) sort = '';
+      const sort = ascending ? name : `-${name}`;
+      this.#sort = sort === usual ? '' : sort;
+      keepInAddress({ sort: this.#sort || undefined });
       this.#refresh();
     };
     return element('button.sort', { onclick, title: `Sort by ${words.noun(name)}` }, words.label(name) + arrow);

@@ -35,6 +35,12 @@ export class Period {
     this.params = this.name === 'custom' ? { from: this.fromMs, ...(this.toMs && { to: this.toMs }) } : { last: this.name, tz: this.zone };
   }
 
+  /** Whether it lacks nothing, if windows have come up to one time and should have up to a later one. */
+  isWhole(reachedMs, expectedMs) {
+    const date = ms => wallClock(ms, this.zone).split('T')[0];
+    return this.name === 'yesterday' ? date(reachedMs - 1) === date(expectedMs) : this.toMs <= reachedMs;
+  }
+
   choices() {
     return choices('Period', PERIODS, this.name, period => link({ period, from: undefined, to: undefined }));
   }

@@ -125,6 +125,7 @@ export class RecentWindows {
     }
     const rows = rowsOf(latest);
     fill(this.subtitle, `${this.endMs ? 'Last' : 'Latest'} window, to ${words.clock(latest.window_end)} `, words.badges(rows), words.because(rows),
+      words.hadNoInput(latest) ? ' No input came in it.' : !latest.rows.length && !this.query.selective && ' No events were seen in it.',
       latest.events_late > 0 && ` ${words.whole(latest.events_late)} event(s) came too late for their windows.`);
     fill(this.#strip, windows.map((window, i) => stripCell(window, ends[i])));
     this.#drawTable(latest, name => (names.includes(name) ? colorOf(name) : 'transparent'));

@@ -1,7 +1,7 @@
 // The manager's view: one value of the first group field (a campaign), split by the rest (regions).
 // One stream feeds all that changes with each window. The past is fetched when the view opens.
 import { follow, get, now, pause, request } from './api.js';
-import { breakdowns } from './breakdowns.js';
+import { Breakdowns } from './breakdowns.js';
 import { Comparison } from './comparison.js';
 import { element, fill, link, loading, notice, showConnection, showTrouble, toast } from './dom.js';
 import { Leaders, find } from './leaders.js';
@@ -67,6 +67,11 @@ class View {
     this.totalled = query.measures.filter(measure => measure.has_total);
   }
 
+  /** The address with another value picked. One that is being compared changes places with the picked one. */
+  linkTo(pick) {
+    return link({ pick, focus: undefined, compare: this.compared.map(value => (value === pick ? this.pick : value)) });
+  }
+
   path(question) {
     return `queries/${this.query.name}/${question}`;
   }
@@ -105,6 +110,7 @@ function show(root, view) {
   const leaders = field ? new Leaders(view) : null;
   const parts = running && field && view.splitBy.length ? new Parts(view) : null;
   const comparison = running && field && view.compared.length ? new Comparison(view) : null;
+  const breakdowns = new Breakdowns(view);
   const recent = new RecentWindows(view, subtitle);
   fill(root, element('div.stack', null,
     element('div.title', null,
@@ -116,17 +122,21 @@ function show(root, view) {
     element(running && leaders ? 'div.split' : 'div', null, running?.node, leaders?.node),
     running && element('div.columns.totals', null, comparison?.node, parts?.node),
     recent.nodes,
-    breakdowns(view)));
+    breakdowns.node));
 
   let connected = false;
   let endMs;
+  let idle = false;
   const showFreshness = () => {
     if (!connected) return;
-    const stalled = now() - endMs > 3 * query.window.slide_ms + query.window.lateness_ms + query.deadline_ms;
-    showConnection(stalled ? 'waiting' : 'live', stalled && `Connected, but no window has been completed since ${words.clock(endMs)}.`);
+    // The API calls a total stale from the same moment: when the next window is due.
+    const delayMs = query.window.slide_ms + query.window.lateness_ms + query.deadline_ms;
+    const stalled = now() - endMs > delayMs;
+    showConnection(stalled ? 'waiting' : idle ? 'idle' : 'live',
+      stalled && !view.period.isWhole(endMs, now() - delayMs) && `Connected, but no window has been completed since ${words.clock(endMs)}.`);
     if (!endMs) fill(subtitle, 'Waiting for the first window');
   };
-  view.every(2000, showFreshness);
+  view.every(1000, showFreshness);
   const [stream, params] = query.selective ? ['stream', {}] : ['dashboard', { ...(field && { pick }), ...view.period.params }];
   follow(view.path(stream), params, view.signal, {
     onOpen: () => {
@@ -136,9 +146,10 @@ function show(root, view) {
     onEvent: (name, data) => {
       if (name === 'window') {
         endMs = Math.max(endMs ?? 0, data.window_end);
+        if (data.window_end === endMs) idle = words.hadNoInput(data);
         recent.receive(data).then(showFreshness);
       }
-      if (name === 'summary') [running, leaders, parts, comparison].forEach(part => part?.receive(data));
+      if (name === 'summary') [running, leaders, parts, comparison, breakdowns].forEach(part => part?.receive(data));
       if (name === 'summary' && !data.error) recent.receiveRecounts(data);
     },
     onTrouble: problem => {

@@ -49,17 +49,17 @@ export class RunningTotal {
     this.#summary = summary;
     const { total } = summary;
     // A name that is misspelt must not look like a campaign that has spent nothing.
-    const unknown = !summary.windows || (!summary.pick_seen && words.isSettled(total));
+    const unknown = !summary.windows || this.#isUnseen();
     const bound = total.measures[this.measure.name];
     const quality = words.qualityOfBound(bound, total, this.view.query.target);
     fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period.name, summary)}`);
     fill(this.#figure, unknown ? '–' : words.estimate(this.measure, bound));
     fill(this.#range, !summary.windows ? 'The job has no window in this period.' : unknown
-      ? `No such ${words.noun(this.view.field)} has events in this period. Check its spelling, capitals included.`
+      ? this.#absenceInWords(bound, total)
       : [words.badge(quality), this.#rangeInWords(bound, summary)]);
     const inexact = !words.isSettled(total);
     fill(this.#outlook, [
-      inexact && !summary.past_tolerance && words.whenExact(this.view.job, summary),
+      inexact && !unknown && !summary.past_tolerance && words.whenExact(this.view.job, summary),
       hasLateEvents(summary) && `Up to ${words.whole(summary.events_late + summary.events_wild)} events in the stream came too late or had no usable time, not necessarily these. They are left out.`,
       total.invalid_input_seen && 'Some events in the stream were malformed, not necessarily these. They add nothing to sums.',
     ].filter(Boolean).join(' '));
@@ -71,11 +71,22 @@ export class RunningTotal {
     this.curves.receive(summary, [total]);
   }
 
+  #isUnseen() {
+    return Boolean(this.view.field) && !this.#summary.pick_seen;
+  }
+
+  #absenceInWords(bound, total) {
+    const [thing, advice] = [words.noun(this.view.field), 'Check its spelling, capitals included.'];
+    if (words.isSettled(total)) return `No such ${thing} has events in this period. ${advice}`;
+    const most = bound.high ? `, for up to ${this.unit.full(bound.high)}` : '';
+    return `No such ${thing} was seen in this period. ${advice} Not every event was read, so it may have had some${most}.`;
+  }
+
   /** None while it is a guess or a worst case, since nobody could plan on that. */
   #pace() {
     const total = this.#summary?.total;
     const pace = total?.pace?.[this.measure.name];
-    if (!pace || this.#summary.uncounted_windows) return undefined;
+    if (!pace || this.#isUnseen() || this.#summary.uncounted_windows) return undefined;
     return words.dwarfs({ ...total.measures[this.measure.name], high: pace }) ? undefined : pace;
   }
 

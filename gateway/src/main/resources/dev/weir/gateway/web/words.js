@@ -107,6 +107,8 @@ function margin(measure, bound) {
   }
   if (dwarfs(bound)) return `at least ${unitOf(measure).full(bound.low)}`;
   if (!(arm(bound) <= Math.abs(bound.estimate))) return `up to ${unitOf(measure).full(bound.high)}`;
+  // Beside a percentage, “±12%” would read as percentage points.
+  if (unitOf(measure).full === finePercent) return `${finePercent(bound.low)} to ${finePercent(bound.high)}`;
   return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / Math.abs(bound.estimate))}`;
 }
 
@@ -162,6 +164,9 @@ export const badge = (quality, title) => element(`span.badge.${quality}`, { titl
 
 export const badges = rows =>
   [badge(weakestBasis(rows)), rows.some(isDegraded) && badge('degraded'), rows.some(row => row.late) && badge('late')];
+
+/** Only an operator is told how many events a window had. */
+export const hadNoInput = window => window.events === 0 && !window.rows.length && !window.reasons.length;
 
 export const isSketch = measure => ['percentile', 'distinct'].includes(measure.kind);
 

@@ -1,0 +1,186 @@
+package dev.weir.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.gateway.store.ResultStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.By;
+
+/** Where a reader could take the dashboard to say more than the API does. */
+class HonestDashboardIT extends BrowserFixture {
+
+  @Test
+  void itWarnsAsSoonAsTheNextWindowIsOverdue() {
+    // The last window ended between two and three windows ago.
+    var job = Log.jobOfMinutes(5);
+    Log log = new Log(1, job.windowOf(System.currentTimeMillis()) - 3 * job.windowLengthMs(), job);
+    served
+        .serve(log.storeOfOwnJob(), Duration.ofMinutes(1))
+        .add(log.window(0, 0).row("c1", "east", 1).commit());
+    open("#pick=c1");
+
+    see("#banner", "no window has been completed since");
+  }
+
+  @Test
+  void aPastRangeHasItsOwnBreakdownAndIsNotCalledStale() {
+    served.serve(scene.log);
+    for (int nth = 0; nth < 12; nth++) {
+      var spend = Log.exact(nth < 3 ? 1_000_000 : 50_000_000);
+      served.add(
+          window(nth).row("c1", "east", spend, 1, 0).commit(),
+          byDevice(nth).phone("c1", spend).commit());
+    }
+    Instant from =
+        Instant.ofEpochMilli(Log.JOB.windowOf(scene.startedMs) - Scene.WINDOWS * Log.WINDOW);
+    open("#pick=c1&from=" + from + "&to=" + from.plusSeconds(30));
+
+    see(".headline strong", "$3.00");
+    see("main", "By device, only the 30 s to", "phone\t$3.00");
+    see("#connection", "Waiting");
+    assertThat(text("#banner")).isEmpty();
+  }
+
+  @Test
+  void aNameThatWasNeverSeenHasNoFigureDuringABurst() {
+    served
+        .serve(scene.log)
+        .add(
+            window(0)
+                .basis("extrapolated")
+                .unlisted(44_500)
+                .row("c1", "east", Log.bound(5, 4, 6), 1, 0)
+                .commit());
+    open("#pick=nope&period=1h");
+
+    see(".headline", "No such campaign was seen", "up to $0.0445");
+    assertThat(text(".headline")).doesNotContain("$0.00", "Plan on");
+  }
+
+  @Test
+  void anEstimatedClickRateHasARangeThatFitsAPhone() throws IOException {
+    screen(390, 844, "light");
+    var measures =
+        Map.of(
+            "spend", Log.bound(12_345e6, 12_300e6, 12_400e6),
+            "impressions", Log.bound(12_345_678, 12_300_000, 12_400_000),
+            "clicks", Log.bound(123_456, 110_000, 138_000),
+            "ctr", Log.bound(0.01, 0.0089, 0.0112));
+    served
+        .serve(scene.log)
+        .add(
+            window(0)
+                .basis("sampled")
+                .row(Map.of("campaign_id", "c1", "region", "ap-south"), measures)
+                .commit());
+    open("#pick=c1&period=1h");
+
+    see(".by-part", "1.00%", "0.89% to 1.12%");
+    assertThat(overflows(".by-part .scroll")).isFalse();
+    picture("phone-rates");
+  }
+
+  @Test
+  void itSaysWhenNoInputComes() {
+    // It is in the future, so that it is not overdue however slowly this test runs.
+    Log log = new Log(1, Log.JOB.windowOf(System.currentTimeMillis() + 3_600_000));
+    served
+        .serve(log)
+        .add(
+            log.window(0, 0).row("c1", "east", 1).commit(),
+            log.window(1, 0).with("events", 0).commit());
+    open("#pick=c1");
+
+    see("#connection", "No input");
+    see(".title", "No input came");
+    served.add(log.window(2, 0).row("c2", "east", 1).commit());
+    see("#connection", "Live");
+    see(".title", "No events were seen");
+  }
+
+  @Test
+  void theClusterTabCountsWindowsThatOnlyAnotherQueryEstimated() {
+    served
+        .serve(scene.log)
+        .add(
+            window(0).row("c1", "east", 5).commit(),
+            byDevice(0).basis("sampled").phone("c1", Log.bound(5, 4, 6)).commit());
+    open("#view=cluster");
+
+    eventually(() -> assertThat(text(".tile")).containsPattern("Awaiting a recount\\s+1\\s"));
+  }
+
+  @Test
+  void aLinkKeepsTheSearchAndTheSort() {
+    play("/#pick=c0001&period=1h");
+    see(".leaders", "c0042");
+    browser.findElement(By.cssSelector(".leaders input[type=search]")).sendKeys("c000");
+    see(".leaders", "2 campaigns");
+    click("[title='Sort by spend']");
+    click(".title .choices a[href*='period=6h']");
+    String link = browser.getCurrentUrl();
+    browser.get("about:blank");
+    browser.get(link);
+
+    eventually(() -> assertThat(text(".leaders td a")).isEqualToIgnoringWhitespace("c0002,c0001"));
+  }
+
+  @Test
+  void pickingAComparedCampaignKeepsTheComparisonInTheOrderOfItsCsv() throws IOException {
+    play("/#pick=c0001&compare=c0042&period=1h");
+    click(".leaders a[href*='pick=c0042']");
+
+    see("h1", "c0042");
+    see(".comparison td:first-child", "c0001,c0042");
+    List<String> lines = download(".comparison", "pacing-compared.csv");
+    assertThat(String.join("", lines)).containsSubsequence("c0001", "c0042");
+  }
+
+  /** A dollar an hour, from before the month to the end of a day on which the clocks change. */
+  @ParameterizedTest
+  @CsvSource({"America/New_York, 2025-11-02, 25, 49", "Australia/Sydney, 2026-10-04, 23, 95"})
+  void daysAndMonthsComeFromRollupsAcrossMidnightAndAChangeOfTheClocks(
+      ZoneId zone, LocalDate day, int hours, int hoursOfMonth) {
+    Log log =
+        new Log(
+            1,
+            day.withDayOfMonth(1).minusDays(1).atStartOfDay(zone).toInstant().toEpochMilli(),
+            Log.jobOfMinutes(1));
+    MemoryRollupLog rollups = new MemoryRollupLog();
+    ResultStore store = rollups.attach(log.storeOfOwnJob());
+    int windows = 60 * (24 + hoursOfMonth);
+    for (int nth = 0; nth < windows; nth++) {
+      store.add(log.window(nth, 0).row("c1", "east", nth % 60 == 0 ? 1_000_000 : 0).commit());
+    }
+    rollups.save(store);
+    store.advanceTo(store.newestCommitMs());
+    served.serve(store, Duration.ofMinutes(1));
+    open("#pick=c1&tz=" + zone);
+
+    seeSpend("Month", "this month", hoursOfMonth);
+    seeSpend("Yesterday", "yesterday", 24);
+    seeSpend("Today", "today", hours);
+    served.add(log.window(windows, 0).row("c1", "east", 1_000_000).commit());
+    see(".headline strong", "$1.00");
+    seeSpend("Yesterday", "yesterday", hours);
+    seeSpend("Month", "this month", hoursOfMonth + 1);
+  }
+
+  private static void seeSpend(String choice, String period, int dollars) {
+    eventually(() -> browser.findElement(By.linkText(choice)).click());
+    see(".headline", "Spend " + period, "$" + dollars + ".00", "Every event was counted");
+  }
+
+  private Log.Draft byDevice(int nth) {
+    return window(nth).with("query", "pacing_by_device");
+  }
+}
