@@ -373,6 +373,24 @@ class ChangedJobTest {
     assertThat(total(TOTALS + "&job_version=1", "spend")).isEqualTo(json(exact(5)));
   }
 
+  @Test
+  void gaugesAndCsvDoNotPassOffTheTimeSinceAChangeAsTheWholeRange() throws Exception {
+    served.add(window(0, 1000).commit());
+    replaceFrom(1);
+    served.add(window(1, 10).commit());
+
+    assertThat(served.get(PACING + "metrics?last=today").text().lines())
+        .contains(
+            "weir_total_low{query=\"pacing\",measure=\"spend\"} 10",
+            "weir_total_high{query=\"pacing\",measure=\"spend\"} +Inf",
+            "weir_total_low{query=\"pacing\",measure=\"ctr\"} -Inf",
+            "weir_total_degraded{query=\"pacing\"} 1",
+            "weir_total_clipped_by_change{query=\"pacing\"} 1");
+    assertThat(served.get(PACING + "totals?last=today&format=csv").text())
+        .contains("clipped_by_change");
+    assertThat(served.get(PACING + "metrics?last=10s").text()).doesNotContain("Inf");
+  }
+
   private void replaceFrom(int nth) {
     log.change(
         store,

@@ -4,9 +4,11 @@ import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.gateway.store.ResultStore;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,39 @@ class LongRangesApiTest {
         served.get(PACING + "totals?campaign_id=c1&" + range).json().at("/rows/0/measures/spend");
 
     assertThat(spend).hasSize(3).map(JsonNode::asInt).containsOnly(hours * HOUR);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2027-02-02T02:00:01Z, 0", "2027-02-03T00:00:12Z, 0", "2027-02-03T00:00:13Z, 1000"})
+  void yesterdayIsStaleOnlyOnceAnotherDayShouldHaveBegun(Instant now, long staleMs)
+      throws Exception {
+    served.clock = now::toEpochMilli;
+
+    for (String question : List.of("totals", "cumulative")) {
+      assertThat(served.get(PACING + question + "?last=yesterday").json().get("stale_ms").asLong())
+          .isEqualTo(staleMs);
+    }
+  }
+
+  @Test
+  void aRangeWithNoRowsStillTellsOfAnUncertainCut() throws Exception {
+    Log log = new Log(1);
+    var doubt = new CutDoubt(3, 20);
+    try (Served cut = Served.open(log)) {
+      cut.add(
+          log.window(0, 0).with("start_doubt", CutDoubt.NONE).with("end_doubt", doubt).commit(),
+          log.window(1, 0).with("start_doubt", doubt).with("end_doubt", CutDoubt.NONE).commit());
+
+      assertThat(cut.get(PACING + "totals?by=region").text())
+          .contains("\"uncertain_cut\":true", "\"rows\":[]");
+      assertThat(
+              cut.get(PACING + "history?by=region&last=20s")
+                  .json()
+                  .findValuesAsText("uncertain_cut"))
+          .containsExactly("true", "true");
+      assertThat(cut.get(PACING + "totals?by=region&last=20s").text())
+          .contains("\"uncertain_cut\":false");
+    }
   }
 
   @Test

@@ -154,4 +154,25 @@ class StreamTest {
           .isEqualTo("410 too_old");
     }
   }
+
+  @Test
+  void anIdThatNamesOnlySomeOfTheNewShardsResumes() throws Exception {
+    Log raised = new Log(3);
+    try (Served served = Served.open(raised)) {
+      String id;
+      try (var stream = served.subscribe("")) {
+        id = stream.next().id();
+      }
+      assertThat(id).contains(":-1.-1.-1.");
+
+      // After shards are raised, a cursor grows only as far as the last that has published.
+      try (var stream = served.subscribe("", "Last-Event-ID", id.replace(":-1.", ":"))) {
+        stream.next();
+        for (int shard = 0; shard < 3; shard++) {
+          served.add(raised.window(0, shard).commit());
+        }
+        assertThat(nth(stream.next())).isZero();
+      }
+    }
+  }
 }

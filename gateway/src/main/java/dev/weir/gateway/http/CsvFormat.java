@@ -18,6 +18,7 @@ import dev.weir.gateway.totals.UnusedEvents;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
@@ -127,12 +128,11 @@ public final class CsvFormat {
         (out, index) -> {
           GroupTotal total = totals.rows().get(index);
           StringJoiner line = start(range.fromMs(), range.toMs(), total.group());
-          finish(
-              line,
-              total.bounds()::get,
-              total.reasons(),
-              totals.counts().late() > 0,
-              total.basis());
+          List<String> reasons = new ArrayList<>(total.reasons());
+          if (totals.clippedByChange()) {
+            reasons.add(GroupTotal.CLIPPED_BY_CHANGE);
+          }
+          finish(line, total.bounds()::get, reasons, totals.counts().late() > 0, total.basis());
           line.add(Boolean.toString(totals.staleMs() > 0));
           UnusedEvents unused = totals.unused().counts();
           line.add(unused.invalid() + "," + unused.late() + "," + unused.wild());

@@ -107,6 +107,7 @@ final class JsonFormat {
               out.writeStartObject();
               range(out, totals.query(), totals.range());
               out.writeBooleanField("clipped_by_change", totals.clippedByChange());
+              out.writeBooleanField("uncertain_cut", totals.uncertainCut());
               staleness(out, totals.staleMs());
               counts(out, totals.counts(), totals.unused());
               out.writeNumberField("confidence", totals.query().stated().confidence());

@@ -10,6 +10,7 @@ import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.ShardRows;
 import dev.weir.gateway.row.WindowResult;
+import dev.weir.gateway.totals.TotalsRules;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,13 +47,20 @@ final class PrometheusFormat {
     }
   }
 
-  static ChunkedBody totals(TotalsResponse totals) {
+  /** A gauge does not say where its range begins, so its bounds are for all that was asked for. */
+  static ChunkedBody totals(TotalsResponse totals, TotalsRules rules) {
     List<Row> rows =
         totals.rows().stream()
+            .map(total -> totals.clippedByChange() ? rules.beyondChange(total) : total)
             .map(total -> new Row(total.group(), total.bounds()::get, !total.reasons().isEmpty()))
             .toList();
-    return new PrometheusFormat("weir_total", totals.query(), totals.by())
-        .write(totals.measures(), rows, totals.groups(), totals.range().toMs(), totals.staleMs());
+    var format = new PrometheusFormat("weir_total", totals.query(), totals.by());
+    format.single(
+        "clipped_by_change",
+        "1 if the total lacks the time before a change of the job",
+        totals.clippedByChange() ? 1 : 0);
+    return format.write(
+        totals.measures(), rows, totals.groups(), totals.range().toMs(), totals.staleMs());
   }
 
   /** The rows of a window that have the largest first measure. */
@@ -102,25 +110,14 @@ final class PrometheusFormat {
         rows.size(),
         row -> labelsOf(rows.get(row)),
         row -> rows.get(row).degraded ? 1 : 0);
-    gauge(
-        "groups_left_out",
-        "The groups beyond the limit on series",
-        1,
-        any -> queryLabel,
-        any -> groups - rows.size());
-    gauge(
-        "end_timestamp_seconds",
-        "The end of the last window",
-        1,
-        any -> queryLabel,
-        any -> endMs / 1e3);
-    gauge(
-        "stale_seconds",
-        "How long the next window has been overdue",
-        1,
-        any -> queryLabel,
-        any -> staleMs / 1e3);
+    single("groups_left_out", "The groups beyond the limit on series", groups - rows.size());
+    single("end_timestamp_seconds", "The end of the last window", endMs / 1e3);
+    single("stale_seconds", "How long the next window has been overdue", staleMs / 1e3);
     return body;
+  }
+
+  private void single(String suffix, String help, double value) {
+    gauge(suffix, help, 1, any -> queryLabel, any -> value);
   }
 
   private void bounds(

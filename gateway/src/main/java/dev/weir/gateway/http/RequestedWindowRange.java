@@ -70,16 +70,22 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
       long askedEnd = toMs.orElse(latestEndMs);
       long reached = Math.min(scheduleAt.apply(askedEnd).roundUp(askedEnd), latestEndMs);
       long midnight = startOf(dayBefore(reached));
-      long end =
-          last.equals(Optional.of("yesterday"))
-              ? scheduleAt.apply(midnight).roundUp(midnight)
-              : reached;
+      long end = isYesterday() ? scheduleAt.apply(midnight).roundUp(midnight) : reached;
       long asked =
           fromMs
               .or(() -> last.map(text -> startOfLast(text, reached)))
               .orElse(end - scheduleAt.apply(end - 1).slideMs());
       long start = Math.max(scheduleAt.apply(asked).roundUp(asked), firstMs);
       return new RequestedWindowRange(start, Math.max(start, end), asked < firstMs);
+    }
+
+    /** The time after which a window would change the answer. Yesterday lasts all of today. */
+    long holdsUntilMs(RequestedWindowRange range) {
+      return isYesterday() ? endOfStep(range.toMs(), DAY_MS) : range.toMs();
+    }
+
+    private boolean isYesterday() {
+      return last.equals(Optional.of("yesterday"));
     }
 
     /** Days are those of the calendar, and the one in which the range ends counts as the first. */

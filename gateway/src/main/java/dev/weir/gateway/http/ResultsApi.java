@@ -197,6 +197,7 @@ final class ResultsApi {
           query,
           part,
           part.clipped() && store.versions().beganWithAChange(query),
+          store.totals().span(query, part.fromMs(), part.toMs()).hasUncertainCut(),
           part.toMs() < range.toMs() ? 0 : staleMs(asked, range, query),
           sum.counts(),
           ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
@@ -262,7 +263,7 @@ final class ResultsApi {
   ChunkedBody metrics(Query query) {
     if (Stream.of("by", "from", "to", "last", "tz", "sort", "search").anyMatch(params::has)) {
       Question question = new Question(query, takeBy(), USUAL_SERIES_GROUPS);
-      return PrometheusFormat.totals(question.over(question.range));
+      return PrometheusFormat.totals(question.over(question.range), rulesOf(query));
     }
     int top = params.count("top", USUAL_SERIES_GROUPS, MOST_TOTALS);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
@@ -273,17 +274,22 @@ final class ResultsApi {
 
   /** How long ago the first window that was asked for, but is not in the range, was due. */
   private long staleMs(RequestedWindowRange.Asked asked, RequestedWindowRange range, Query query) {
-    boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
-    return whole ? 0 : overdueMs(query, range.toMs());
+    long untilMs = asked.holdsUntilMs(range);
+    boolean whole = asked.toMs().filter(toMs -> toMs <= untilMs).isPresent();
+    return whole ? 0 : overdueMs(query, untilMs);
   }
 
   private long overdueMs(Query query, long lastEndMs) {
     ResultSchedule schedule = store.versions().scheduleAt(query, lastEndMs);
-    return Math.max(0, nowMs - schedule.dueMs(lastEndMs + schedule.slideMs()));
+    return Math.max(0, nowMs - schedule.dueMs(schedule.roundUp(lastEndMs + 1)));
+  }
+
+  private TotalsRules rulesOf(Query query) {
+    return store.versions().rulesOfSaved(store.versions().keyOf(query));
   }
 
   private List<String> totalled(Query query) {
-    TotalsRules rules = store.versions().rulesOfSaved(store.versions().keyOf(query));
+    TotalsRules rules = rulesOf(query);
     if (rules.names().isEmpty()) {
       throw ApiError.badRequest(rules.whyNone());
     }

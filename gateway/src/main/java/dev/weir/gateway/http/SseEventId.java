@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.store.ResultStore;
+import java.util.Collections;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,7 +42,7 @@ record SseEventId(ResultsCursor cursor, long asOfMs) {
     }
     try {
       return new SseEventId(
-          ResultsCursor.parse(id.group(2), store.versions().shardCounts()),
+          ResultsCursor.parse(id.group(2), Collections.max(store.versions().shardCounts())),
           Long.parseLong(id.group(3)));
     } catch (IllegalArgumentException e) {
       throw ApiError.badRequest("Last-Event-ID has been altered." + advice);

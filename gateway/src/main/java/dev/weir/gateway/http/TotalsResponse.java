@@ -10,6 +10,8 @@ import java.util.List;
  * An answer about totals, before it is given a format.
  *
  * @param clippedByChange whether the job ran in the part of the range that was cut off
+ * @param uncertainCut whether the range begins or ends at one, so that a group with no row may have
+ *     had events
  * @param staleMs how long the window after the range has been overdue, if it was asked for
  * @param groups how many totals matched, of which {@code rows} are the largest
  */
@@ -17,6 +19,7 @@ record TotalsResponse(
     Query query,
     RequestedWindowRange range,
     boolean clippedByChange,
+    boolean uncertainCut,
     long staleMs,
     WindowCountsByCertainty counts,
     ShownUnusedEvents unused,

@@ -1,7 +1,6 @@
 package dev.weir.gateway.row;
 
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.stream.Collectors;
 
 /**
@@ -26,10 +25,10 @@ public final class ResultsCursor {
   }
 
   /** The inverse of {@link #toString}; throws {@link IllegalArgumentException} on anything else. */
-  public static ResultsCursor parse(String text, Collection<Integer> shards) {
+  public static ResultsCursor parse(String text, int mostShards) {
     long[] offsets = Arrays.stream(text.split("\\.", -1)).mapToLong(Long::parseLong).toArray();
-    if (!shards.contains(offsets.length)) {
-      throw new IllegalArgumentException("Expected " + shards + " offsets");
+    if (offsets.length > mostShards) {
+      throw new IllegalArgumentException("Expected at most " + mostShards + " offsets");
     }
     return new ResultsCursor(offsets);
   }

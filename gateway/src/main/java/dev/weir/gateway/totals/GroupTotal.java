@@ -25,4 +25,5 @@ public record GroupTotal(
     Map<String, Double> pace) {
 
   public static final String INVALID_INPUT = ShortfallCause.INVALID_INPUT.code();
+  public static final String CLIPPED_BY_CHANGE = "clipped_by_change";
 }

@@ -76,6 +76,11 @@ public final class RangeContributions {
     edges = next.following(edges);
   }
 
+  /** Whether it begins or ends at one. */
+  public boolean hasUncertainCut() {
+    return !edges.orElse(WindowEdges.SOUND).isSound();
+  }
+
   /** Empty if it has no window. */
   Optional<WindowEdges> edges() {
     return edges;

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Turns the sums in a query's {@linkplain TotalsRules slots} into a group's total as it is served:
@@ -109,6 +110,27 @@ final class TotalsFinisher {
     pace.keySet().retainAll(rules.slotNames());
     return judged(
         total.group(), bounds, total.basis(), total.reasons(), total.sawInvalidInput(), pace);
+  }
+
+  /** The total of a longer range, of whose other events nothing is known. */
+  GroupTotal ofLongerRange(GroupTotal part, String reason) {
+    List<ServedBound> bounds = new ArrayList<>();
+    part.bounds()
+        .forEach(
+            own ->
+                bounds.add(
+                    new ServedBound(own.estimate(), Bound.NO_LOW, Double.POSITIVE_INFINITY)));
+    for (int slot = 0; slot < rules.slots(); slot++) {
+      if (rules.limitsParts(slot)) {
+        int index = totalled.indexOf(rules.measure(slot));
+        ServedBound own = part.bounds().get(index);
+        bounds.set(
+            index, new ServedBound(own.estimate(), own.orZero().low(), Double.POSITIVE_INFINITY));
+      }
+    }
+    List<String> reasons = Stream.concat(part.reasons().stream(), Stream.of(reason)).toList();
+    return new GroupTotal(
+        part.group(), bounds, Basis.EXTRAPOLATED, reasons, part.sawInvalidInput(), Map.of());
   }
 
   /** A total whose sums and counts are no more than those of a total that has all of its events. */

@@ -154,6 +154,11 @@ public final class TotalsRules {
     return job.windowOf(timeMs);
   }
 
+  /** Widens a total to allow for the time before a change of the job, which it lacks. */
+  public GroupTotal beyondChange(GroupTotal sinceChange) {
+    return finisher().ofLongerRange(sinceChange, GroupTotal.CLIPPED_BY_CHANGE);
+  }
+
   public Job job() {
     return job;
   }

@@ -93,7 +93,7 @@ class ResultStoreTest {
         gateway.read(random.nextInt(shards));
         Optional<StreamCursors.Step> step = gateway.store.cursors().next(PACING, cursor);
         if (step.isPresent() && random.nextBoolean()) {
-          cursor = ResultsCursor.parse(step.get().cursor().toString(), List.of(shards));
+          cursor = ResultsCursor.parse(step.get().cursor().toString(), shards);
           received.add(step.get().window().startMs());
         }
       }
