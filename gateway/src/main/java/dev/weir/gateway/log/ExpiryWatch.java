@@ -10,6 +10,7 @@ import dev.weir.gateway.store.UnsavedResults;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -54,7 +55,7 @@ public final class ExpiryWatch implements RetryingThread.Work {
     ResultStore store =
         ResultStore.of(history, new StoreRoom(LARGEST_RESULT_BYTES, DiskCache.NONE));
     var readers = new ResultReaderFactory(store, new JobHistoryFollower(kafka, topics, history));
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       new RollupTopics(kafka, topics, history.first().id()).readIndexInto(store.archive());
       long logMs = Math.max(nowMs, new OffsetsByTime(admin, topics.results(), 1).newestMs());
       return new ExpiryWatch(kafka, store, readers, new CpuShare(() -> 1), () -> logMs).look();
@@ -89,7 +90,7 @@ public final class ExpiryWatch implements RetryingThread.Work {
 
   private long retentionMs() {
     String results = new TopicNames(store.job().namespace()).results();
-    try (Admin admin = kafka.admin()) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       return InputSettingsWatcher.settingsOf(admin, results, new DescribeConfigsOptions())
           .map(config -> Long.parseLong(config.get("retention.ms").value()))
           .orElse(USUAL_RETENTION_MS);
