@@ -13,8 +13,8 @@ import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
 import dev.weir.engine.table.PastRows;
 import dev.weir.kafka.KafkaSettings;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -46,22 +46,7 @@ final class BillOptions {
   @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
   private String queryName;
 
-  // Gives a bill that junk schema ids would otherwise get refused; the gain was not measured. Off
-  // because the bill is short if such a schema is real but lost or late. Turn it on once you know
-  // that the ids are junk. See journal/bug-unknown-schema.md.
-  @Option(
-      names = "--unknown-schemas-are-invalid",
-      description =
-          "Take events whose schema the registry lacks for junk, even if no result shows that they were.")
-  private boolean unknownSchemasAreInvalid;
-
-  @Option(
-      names = "--accept",
-      split = ",",
-      paramLabel = "CAUSE",
-      description =
-          "Print the bill however many events it lacks for these causes: ${COMPLETION-CANDIDATES}.")
-  private List<ShortfallCause> accepted = new ArrayList<>();
+  @Mixin private ShortfallOptions shortfallOptions = new ShortfallOptions();
 
   /** Gives the exit code. */
   int print(Source source) {
@@ -75,6 +60,7 @@ final class BillOptions {
   }
 
   private int bill(Source source) {
+    List<ShortfallCause> accepted = shortfallOptions.accepted();
     long askedFromMs = TimeArguments.parseMs("--from", from);
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
@@ -92,11 +78,14 @@ final class BillOptions {
             : readInstead(settings, bill, misread.why());
     double tolerance = history.job(history.latest()).tolerance();
     var shortfalls = new BillShortfalls(totals);
-    if (shortfalls.needsSources(tolerance, accepted)) {
-      totals = readInstead(settings, bill, "may overstate what one of the sources has lost");
-    } else if (!FormatFeature.LATE_TIMES.isIn(history.at(bill.range().fromMs()).format())
-        && shortfalls.needsLateTimes(tolerance, accepted)) {
-      totals = readInstead(settings, bill, "before job format 4 do not give late events' times");
+    boolean lacksGroups =
+        !bill.groupFields().isEmpty()
+            && !FormatFeature.UNUSED_BY_GROUP.isIn(history.at(bill.range().fromMs()).format());
+    boolean isFromResults = totals.stream().anyMatch(ExactTotals::isFromResults);
+    if (isFromResults
+        && (shortfalls.needsInput(tolerance, accepted)
+            || (lacksGroups && shortfalls.restsOnCounts(accepted)))) {
+      totals = readIfWhole(settings, bill).orElse(totals);
     }
     judge(settings, history, totals, tolerance);
     if (bill.spansAnEdit()) {
@@ -119,14 +108,25 @@ final class BillOptions {
     return bill.recount(settings);
   }
 
+  /** Empty if the input is no longer whole, which leaves the verdict to the results. */
+  private static Optional<List<ExactTotals>> readIfWhole(KafkaSettings settings, Bill bill) {
+    try {
+      return Optional.of(
+          readInstead(settings, bill, "cannot show that the bill is within the tolerance"));
+    } catch (SetupException e) {
+      System.err.println("weir: Going by the results after all. " + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
   /** Refuses a bill that may be too short, and otherwise says what it lacks. */
   private void judge(
       KafkaSettings settings, JobHistory history, List<ExactTotals> totals, double tolerance) {
-    if (!unknownSchemasAreInvalid) {
+    if (!shortfallOptions.unknownSchemasAreInvalid()) {
       MissingSchemaCheck.require(settings, history, totals);
     }
     BillShortfalls shortfalls = new BillShortfalls(totals);
-    shortfalls.requireWithin(tolerance, accepted);
+    shortfalls.requireWithin(tolerance, shortfallOptions.accepted());
     shortfalls.all().forEach(each -> System.err.println("weir: " + each.explanation()));
   }
 

@@ -8,7 +8,9 @@ import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.BillShortfalls;
 import dev.weir.engine.adhoc.AdHocInput;
+import dev.weir.engine.adhoc.JobEvidence;
 import dev.weir.engine.adhoc.RoundReaders;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
@@ -89,8 +91,11 @@ final class QueryCommand implements Callable<Integer> {
   // journal/ad-hoc-queries.md.
   @Option(
       names = "--retained-only",
-      description = "Answer from what the log still holds, even if some of the range was deleted.")
+      description =
+          "Answer from what the log still holds, even if some of the range was deleted, compacted or lost.")
   private boolean acceptsDeletion;
+
+  @Mixin private ShortfallOptions shortfallOptions;
 
   @Parameters(paramLabel = "SQL", description = "With no window function, the range is the window.")
   private String sql;
@@ -127,22 +132,49 @@ final class QueryCommand implements Callable<Integer> {
         TableTrial tables = new TableTrial(kafka, job)) {
       AdHocInput input = new AdHocInput(kafka, admin, job);
       AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs);
-      AdHocInput.Located located;
-      Optional<AdHocAnswer> found;
-      do {
-        located = input.locate(query.openMs(), query.closeMs());
-        requireStart(located);
-        found = read(kafka, input, query, located, limitMs);
-      } while (found.isEmpty());
-      explainRange(query, input, located);
+      JobEvidence evidence = new JobEvidence(kafka, admin, job);
+      if (!acceptsDeletion) {
+        evidence.whyNotWhole(query.openMs(), query.closeMs()).ifPresent(QueryCommand::refuse);
+      }
+      Reading reading = read(kafka, input, query, limitMs);
+      AdHocAnswer answer = reading.answer();
+      if (answer.isExact()) {
+        query
+            .ofRestOfLog()
+            .ifPresent(
+                rest -> answer.read().countLate(read(kafka, input, rest, limitMs).answer().read()));
+      }
+      BillShortfalls shortfalls = judge(answer, evidence, job.tolerance());
+      explainRange(query, input, reading.located());
       if (!tables.report().isEmpty()) {
         note("Tables that follow a topic have the rows that they have now, for all of the range.");
       }
-      AdHocAnswer answer = found.get();
+
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
       explain(query, answer);
+      shortfalls.all().forEach(each -> note(each.explanation()));
       return isPrinted ? 0 : 1;
     }
+  }
+
+  private record Reading(AdHocInput.Located located, AdHocAnswer answer) {}
+
+  /** Refuses what a bill would. */
+  private BillShortfalls judge(AdHocAnswer answer, JobEvidence evidence, double tolerance) {
+    if (!shortfallOptions.unknownSchemasAreInvalid()) {
+      evidence.requireSchemas(answer.read());
+    }
+    var shortfalls = BillShortfalls.ofQuery(answer.read());
+    if (answer.isExact()) {
+      shortfalls.requireWithin(tolerance, shortfallOptions.accepted());
+    } else {
+      shortfalls.requireSampleWithin(tolerance, shortfallOptions.accepted());
+    }
+    return shortfalls;
+  }
+
+  private static void refuse(String why) {
+    throw new SetupException(why + " To answer from what the log holds, give --retained-only.");
   }
 
   private void requireStart(AdHocInput.Located located) {
@@ -170,6 +202,17 @@ final class QueryCommand implements Callable<Integer> {
     }
     if (located.isHeldBack()) {
       note("Some events lie behind an open transaction, and are left out.");
+    }
+  }
+
+  private Reading read(KafkaSettings kafka, AdHocInput input, AdHocQuery query, long limitMs) {
+    while (true) {
+      AdHocInput.Located located = input.locate(query.openMs(), query.closeMs());
+      requireStart(located);
+      Optional<AdHocAnswer> found = read(kafka, input, query, located, limitMs);
+      if (found.isPresent()) {
+        return new Reading(located, found.get());
+      }
     }
   }
 
@@ -210,6 +253,10 @@ final class QueryCommand implements Callable<Integer> {
         }
       }
     }
+    if (!acceptsDeletion && !readers.compactedAway().isEmpty()) {
+      refuse(
+          "Compaction may have removed events of this range from " + readers.compactedAway() + ".");
+    }
     return Optional.of(readers.answer());
   }
 
@@ -242,18 +289,6 @@ final class QueryCommand implements Callable<Integer> {
               answer.events(),
               seed,
               answer.rounds()));
-    }
-    if (answer.invalid() > 0) {
-      note(
-          answer.invalid()
-              + " of those are invalid, and add nothing to sums. 'weir check --bootstrap' may say"
-              + " why.");
-    }
-    if (answer.late() > 0) {
-      note(
-          answer.late()
-              + " of those are left out, since their own time is absent or beyond the job's"
-              + " lateness or earliness.");
     }
   }
 

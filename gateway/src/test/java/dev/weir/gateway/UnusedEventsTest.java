@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.sample.UnusedByGroup.Counts;
+import dev.weir.engine.result.UnusedGroupsRecord;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.ResultStore;
 import java.nio.file.Files;
@@ -89,7 +91,60 @@ class UnusedEventsTest {
   }
 
   @Test
-  void aSmallGroupThatLostEveryEventShowsOnlyInTheCountOfAllGroups() throws Exception {
+  void aSmallGroupThatLostEveryEventGetsADegradedRowAndNoOtherDoes() throws Exception {
+    var five = new UnusedGroupsRecord.Listed(List.of("small", "east"), new Counts(5, 0, 0));
+    served.add(
+        withInvalid(window(0), 5)
+            .with("unused_by_group", Map.of("listed", List.of(five), "others", Counts.NONE))
+            .commit());
+
+    JsonNode total = served.get(Served.PACING + "totals?by=campaign_id&" + range(0, 1)).json();
+
+    assertThat(total.get("rows"))
+        .map(
+            row ->
+                row.at("/group/campaign_id").asText()
+                    + " "
+                    + row.get("degraded")
+                    + " "
+                    + row.at("/measures/spend/high"))
+        .containsExactlyInAnyOrder("c1 false 100", "small true 5000000");
+    assertThat(total.get("past_tolerance").asBoolean()).isTrue();
+  }
+
+  @Test
+  void invalidEventsBesideARangeInEventTimeMayBeItsOwn() throws Exception {
+    var junk =
+        Map.of(
+            "listed",
+            List.of(new UnusedGroupsRecord.Listed(List.of(), new Counts(50, 0, 0))),
+            "others",
+            Counts.NONE);
+    publishInEventTime(window -> window.with("invalid_before", junk).with("invalid_after", junk));
+
+    assertThat(total(20, 21).get("events_invalid").asInt()).isEqualTo(100);
+    assertThat(total(20, 22).get("events_invalid").asInt()).isEqualTo(50);
+    assertThat(total(20, 21).get("past_tolerance").asBoolean()).isTrue();
+  }
+
+  @Test
+  void tombstonesHideNoInvalidEvents() throws Exception {
+    served.add(withInvalid(window(0), 5).with("tombstones", 2500).commit());
+
+    assertThat(total(0, 1).get("past_tolerance").asBoolean()).isTrue();
+  }
+
+  @Test
+  void eventsThatNoReaderHasSeenMayBeLateForAnyEarlierWindow() throws Exception {
+    publishInEventTime(window -> window.with("events_unread", 900).with("events_late_error", 900));
+    assertThat(degradedWindows()).hasSize(19);
+
+    store.addRecount(window(20).recount());
+    assertThat(degradedWindows()).isEmpty();
+  }
+
+  @Test
+  void junkThatNamesNoGroupCountsOnlyAgainstTheWhole() throws Exception {
     served.add(withInvalid(window(0).row("small", "east", 0), 5).commit());
 
     JsonNode total = served.get(Served.PACING + "totals?campaign_id=small&" + range(0, 1)).json();

@@ -8,7 +8,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
-import dev.weir.core.job.Sources;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
@@ -17,7 +16,6 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.bill.BillEdges;
 import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.gateway.log.RangeLoader;
-import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.ExactSums.Stretch;
@@ -88,11 +86,10 @@ public record BillFromResults(
       store.tidy();
     }
     var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
-    List<Field> fields = bill.groupFields();
     double[] sizes = new double[aggregates.size()];
     ExactSums.Receiver add =
         (group, units, sketches) -> {
-          stored.addSums(held(fields, group), aggregates, units, sketches);
+          stored.addSums(held(group.asList()), aggregates, units, sketches);
           Arrays.setAll(sizes, i -> sizes[i] + (Double.isNaN(units[i]) ? 0 : Math.abs(units[i])));
         };
     if (!exact.forEachGroup(add)) {
@@ -102,10 +99,10 @@ public record BillFromResults(
     ToLongFunction<Aggregate> fewestEvents =
         sum ->
             aggregates.contains(sum)
-                ? (long) (sizes[aggregates.indexOf(sum)] / bill.job().mostPerEvent(sum))
+                ? bill.job().fewestEvents(sum, sizes[aggregates.indexOf(sum)])
                 : 0;
     long selected =
-        takesEveryEvent(sums)
+        bill.job().takesEveryEvent(sums) && !aggregates.contains(Aggregate.count(Condition.ALWAYS))
             ? Long.MAX_VALUE
             : aggregates.stream().mapToLong(fewestEvents).max().orElseThrow();
     noteShortfalls(exact, stored, selected, fewestEvents);
@@ -131,24 +128,18 @@ public record BillFromResults(
     return Optional.of(totals);
   }
 
-  private static List<String> held(List<Field> fields, GroupKeyValues group) {
-    return IntStream.range(0, group.size())
-        .mapToObj(at -> fields.get(at).held(group.value(at)))
+  private List<String> held(List<String> group) {
+    List<Field> fields = bill.groupFields();
+    return IntStream.range(0, Math.min(fields.size(), group.size()))
+        .mapToObj(at -> fields.get(at).held(group.get(at)))
         .toList();
-  }
-
-  /** Of its own sources, which are all that its results count. */
-  private boolean takesEveryEvent(Query query) {
-    return query.where().equals(Condition.ALWAYS)
-        || (bill.job().sources().areSeveral()
-            && query.where().fields().allMatch(field -> field == Sources.FIELD));
   }
 
   private void noteShortfalls(
       ExactSums exact, ExactTotals stored, long selected, ToLongFunction<Aggregate> fewestEvents) {
     UnusedEvents unused = OldData.readFor(exact::unused);
     long late = unused.lateError() + unused.ofAllSources().lateOrWild();
-    long used = Math.max(0, unused.all() - unused.invalid() - late);
+    long used = Math.max(0, unused.owners().own() - unused.ownInvalid() - late);
     stored.countEvents(
         unused.all(),
         Math.min(used, selected),
@@ -156,6 +147,7 @@ public record BillFromResults(
         late,
         fewestEvents,
         unused::mostOf);
+    stored.countOwners(unused.owners().byGroup(), this::held, unused.owners().unselected());
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));

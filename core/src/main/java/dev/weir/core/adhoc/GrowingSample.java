@@ -6,9 +6,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.job.Sources;
-import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactGroup;
-import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,13 +108,7 @@ public final class GrowingSample {
         rows.put(period, query.boundedRows(its, joint == null ? its : joint.apply(period)));
       }
     }
-    ExactTotals totals = all.totals();
-    long late =
-        Stream.of(EventTiming.values())
-            .filter(timing -> timing != EventTiming.COUNTED && timing != EventTiming.ELSEWHERE)
-            .mapToLong(totals::events)
-            .sum();
-    return new AdHocAnswer(rows, rounds, plan.rounds(), totals.events(), totals.invalid(), late);
+    return new AdHocAnswer(rows, rounds, plan.rounds(), all.totals());
   }
 
   private Function<AdHocQuery.Period, AdHocQuery.GroupBounds> boundsAt(double confidence) {

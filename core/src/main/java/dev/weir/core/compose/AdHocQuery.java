@@ -43,6 +43,8 @@ public final class AdHocQuery {
   /** Of each aggregate, in whole units. */
   public record GroupBounds(Map<List<String>, List<Bound>> byGroup, List<Bound> ofUnseenGroup) {}
 
+  private static final long END_OF_TIME_MS = Long.MAX_VALUE / 4;
+
   private final CompiledJob compiled;
   private final QueryVersion version;
   private final ComposedQuery composition;
@@ -53,7 +55,14 @@ public final class AdHocQuery {
   /** Empty if the range is the window. */
   private final Optional<BilledWindows> windows;
 
+  private final boolean isOfRest;
+
   public AdHocQuery(Job job, long fromMs, long toMs) {
+    this(job, fromMs, toMs, false);
+  }
+
+  private AdHocQuery(Job job, long fromMs, long toMs, boolean isOfRest) {
+    this.isOfRest = isOfRest;
     compiled = new CompiledJob(job);
     version = new QueryVersion(job, job.queries().get(0));
     composition = version.composition();
@@ -75,6 +84,13 @@ public final class AdHocQuery {
     return found;
   }
 
+  /** In event time, the same over all later records, among which it can find only late events. */
+  public Optional<AdHocQuery> ofRestOfLog() {
+    return composition
+        .eventTime()
+        .map(any -> new AdHocQuery(job(), range.fromMs(), range.toMs(), true));
+  }
+
   public CompiledJob compiled() {
     return compiled;
   }
@@ -85,11 +101,15 @@ public final class AdHocQuery {
 
   /** The earliest timestamp of a record that can count. */
   public long openMs() {
-    return windows.map(BilledWindows::openMs).orElse(range.fromMs());
+    return isOfRest ? lastCloseMs() : windows.map(BilledWindows::openMs).orElse(range.fromMs());
   }
 
   /** No record that is stamped at or after this can count. */
   public long closeMs() {
+    return isOfRest ? END_OF_TIME_MS : lastCloseMs();
+  }
+
+  private long lastCloseMs() {
     return windows.map(BilledWindows::closeMs).orElse(range.toMs());
   }
 

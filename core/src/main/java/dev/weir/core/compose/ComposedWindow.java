@@ -8,6 +8,7 @@ import dev.weir.core.merge.Stragglers;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.UnusedByGroup;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.Set;
  * @param eventsLateError how far either of those may be from the truth; 0 if they are counts
  * @param lateTimes holds the late events' own times
  * @param bySource these counts for each subset of the sources on which a column rests
+ * @param lateByGroup whose the late and wild events were
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(
@@ -39,6 +41,8 @@ public record ComposedWindow(
     long eventsLateError,
     Optional<LateAge.Times> lateTimes,
     Map<String, SubsetCounts> bySource,
+    UnusedByGroup lateByGroup,
+    InvalidNearby invalidNearby,
     Optional<UnrecountableReason> obstacle) {
 
   public Result.Answer answer() {
@@ -104,6 +108,8 @@ public record ComposedWindow(
         eventsLateError,
         lateTimes,
         bySource,
+        lateByGroup,
+        invalidNearby,
         obstacle);
   }
 

@@ -63,7 +63,8 @@ final class ComposedWindowBuilder {
       SliceTotals totals,
       PaneInputCounts drawnOn,
       PaneInputCounts during,
-      PaneInputCounts sinceLast) {
+      PaneInputCounts sinceLast,
+      InvalidNearby nearby) {
     MissingEvents missing = MissingEvents.of(columns, drawnOn);
     List<Bound> unseen = mostOfAny(totals.others(), missing);
     SignedSumAnswer whole = SignedSumAnswer.of(columns.job, unlistedOf(totals, unseen, drawnOn));
@@ -108,6 +109,8 @@ final class ComposedWindowBuilder {
         sinceLast.lateError(),
         LateAge.timesOf(sinceLast.lateAges, endMs - composition.windows().slideMs(), endMs),
         bySource(during, sinceLast),
+        sinceLast.lateByGroup,
+        nearby,
         drawnOn.obstacle);
   }
 

@@ -9,6 +9,7 @@ import dev.weir.core.merge.ResultRows;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.InvalidEvents;
+import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
@@ -37,6 +38,8 @@ final class PaneInputCounts {
   /** Written where the number of events is expected. */
   private static final long SUBSETS_FOLLOW = -1;
 
+  private static final long GROUPS_FOLLOW = -2;
+
   long events;
   long decoded;
   long unopened;
@@ -58,6 +61,9 @@ final class PaneInputCounts {
 
   /** By the name of each of the query's {@link SourceSubset}s. */
   final Map<String, SubsetCounts> bySource = new TreeMap<>();
+
+  /** Whose the late and wild events were. */
+  UnusedByGroup lateByGroup = UnusedByGroup.NONE;
 
   boolean recounted;
 
@@ -160,6 +166,7 @@ final class PaneInputCounts {
     missing += other.missing;
     late += other.late;
     wild += other.wild;
+    lateByGroup = lateByGroup.plus(other.lateByGroup);
     other.bySource.forEach((name, its) -> bySource.merge(name, its, SubsetCounts::plus));
     doubtLateCounts(other.lateError);
     recounted |= other.recounted;
@@ -171,6 +178,9 @@ final class PaneInputCounts {
   }
 
   void write(WireWriter out) {
+    if (!lateByGroup.isEmpty()) {
+      lateByGroup.write(out.number(GROUPS_FOLLOW));
+    }
     if (!bySource.isEmpty()) {
       SubsetCounts.writeAll(bySource, out.number(SUBSETS_FOLLOW));
     }
@@ -189,6 +199,10 @@ final class PaneInputCounts {
   static PaneInputCounts read(PaneColumns columns, WireReader in) {
     PaneInputCounts read = new PaneInputCounts(columns);
     read.events = in.number();
+    if (read.events == GROUPS_FOLLOW) {
+      read.lateByGroup = UnusedByGroup.read(in);
+      read.events = in.number();
+    }
     if (read.events == SUBSETS_FOLLOW) {
       read.bySource.putAll(SubsetCounts.readAll(in));
       read.events = in.number();

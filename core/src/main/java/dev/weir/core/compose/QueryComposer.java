@@ -7,6 +7,7 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.ResultRows;
+import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -253,6 +254,7 @@ final class QueryComposer {
       long paneMs, ShardPaneAnswer answer, PaneInputCounts counts) {
     Map<Long, BitSet> bySlice = new TreeMap<>();
     counts.doubtLateCounts(answer.mostEventsWithoutARow());
+    var unused = new UnusedByGroup.Tally();
     ResultRows rows = answer.rows();
     for (int row = 0; row < rows.size(); row++) {
       long slot = slotOf(rows.names(), row);
@@ -260,6 +262,15 @@ final class QueryComposer {
         slot = EventTime.withoutMark(slot);
       } else if (slot == EventTime.WILD || isLate(slot, paneMs)) {
         countUnused(rows, row, slot, paneMs, counts);
+        if (columns.job.rules().countsUnusedByGroup()
+            && !composition.stated().groupBy().isEmpty()) {
+          long events = Math.round(rows.estimate(row, 0));
+          unused.add(
+              columns.groupOf(rows.names().values(row)),
+              slot == EventTime.WILD
+                  ? new UnusedByGroup.Counts(0, 0, events)
+                  : new UnusedByGroup.Counts(0, events, 0));
+        }
       }
       if (slot == EventTime.WILD || LateAge.isLate(slot)) {
         continue;
@@ -269,6 +280,7 @@ final class QueryComposer {
         bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new BitSet()).set(row);
       }
     }
+    counts.lateByGroup = counts.lateByGroup.plus(unused.result());
     return bySlice;
   }
 
@@ -441,7 +453,16 @@ final class QueryComposer {
             history.between(startMs, endMs),
             endMs - windows.slideMs() <= startedMs
                 ? drawnOn
-                : history.between(closeMs - windows.slideMs(), closeMs)));
+                : history.between(closeMs - windows.slideMs(), closeMs),
+            invalidNear(startMs, endMs)));
+  }
+
+  private InvalidNearby invalidNear(long startMs, long endMs) {
+    return composition.eventTime().isPresent() && columns.job.rules().countsUnusedByGroup()
+        ? InvalidNearby.of(
+            history.between(history.firstPaneMs(endMs), startMs).invalid.of(columns.query),
+            history.between(endMs, composition.closeMs(endMs)).invalid.of(columns.query))
+        : InvalidNearby.NONE;
   }
 
   /**

@@ -297,6 +297,18 @@ public record Job(
     return Math.max(1, Math.max((double) field.max(), -(double) field.min()));
   }
 
+  /** How many events at least give an aggregate so many whole units. NaN stands for null. */
+  public long fewestEvents(Aggregate aggregate, double units) {
+    return aggregate.isSum() ? (long) (Math.abs(units) / mostPerEvent(aggregate)) : 0;
+  }
+
+  /** Whether a query selects every event of the sources that it reads. */
+  public boolean takesEveryEvent(Query query) {
+    return query.where().equals(Condition.ALWAYS)
+        || (sources().areSeveral()
+            && query.where().fields().allMatch(field -> field == Sources.FIELD));
+  }
+
   /** Whether a measure sums a field that may be negative. A denominator never does. */
   public boolean isSigned(Measure measure) {
     int field = measure.numerator().field();

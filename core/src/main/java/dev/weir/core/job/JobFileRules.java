@@ -40,4 +40,9 @@ public enum JobFileRules {
   public boolean isBeforeFormat4() {
     return compareTo(STORED_FORMAT_4) < 0;
   }
+
+  /** See {@link FormatFeature#UNUSED_BY_GROUP}. */
+  public boolean countsUnusedByGroup() {
+    return compareTo(ofFormat(FormatFeature.UNUSED_BY_GROUP.firstFormat())) >= 0;
+  }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.job.Tolerance;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Map;
@@ -32,7 +33,7 @@ public record SubsetCounts(long events, long invalid, long late, long wild) {
 
   /** What is compared with the job's tolerance. */
   public double share() {
-    return unused() / Math.max(1.0, (double) Math.max(events, unused()));
+    return Tolerance.shareOf(unused(), events);
   }
 
   /** Writes the counts of some subsets, by their names. */

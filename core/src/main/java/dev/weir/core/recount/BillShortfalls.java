@@ -3,20 +3,22 @@ package dev.weir.core.recount;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.job.SetupException;
-import java.math.BigDecimal;
+import dev.weir.core.job.Tolerance;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** All that a bill may lack, and the one rule for whether it may be printed nevertheless. */
 public final class BillShortfalls {
 
   private final List<ExactTotals> parts;
+  private final String answer;
   private final List<Shortfall> shortfalls = new ArrayList<>();
-  private final InvalidEventOwners owners = new InvalidEventOwners();
+  private final GroupShares byGroup = new GroupShares();
   private final SourceShares bySource = new SourceShares();
   private final long events;
 
@@ -24,18 +26,23 @@ public final class BillShortfalls {
   private long selected;
 
   public BillShortfalls(List<ExactTotals> parts) {
+    this(parts, "bill", "The dead letters say why.");
+  }
+
+  private BillShortfalls(List<ExactTotals> parts, String answer, String whyInvalid) {
+    this.answer = answer;
     this.parts = parts;
     events = sum(ExactTotals::events);
     long invalid = sum(ExactTotals::invalid);
-    parts.forEach(part -> owners.absorb(part.invalidOwners()));
+    parts.forEach(part -> byGroup.absorb(part.byGroup(), UnaryOperator.identity()));
     parts.forEach(part -> bySource.absorb(part.bySource()));
     if (invalid > 0) {
       shortfalls.add(
           new Shortfall(
               ShortfallCause.INVALID_INPUT,
               invalid,
-              "%d of the %d events are invalid, and add nothing to sums.%s The dead letters say why."
-                  .formatted(invalid, events, owners.mostAffected())));
+              "%d of the %d events are invalid, and add nothing to sums.%s %s"
+                  .formatted(invalid, events, byGroup.mostInvalid(), whyInvalid)));
     }
     selected = sum(part -> part.events(EventTiming.COUNTED));
     if (selected == 0) {
@@ -60,6 +67,11 @@ public final class BillShortfalls {
     parts.forEach(part -> shortfalls.addAll(part.shortfalls()));
   }
 
+  /** Those of an answer that no node has read. */
+  public static BillShortfalls ofQuery(ExactTotals read) {
+    return new BillShortfalls(List.of(read), "answer", "'weir check --bootstrap' may say why.");
+  }
+
   private long sum(ToLongFunction<ExactTotals> count) {
     return parts.stream().mapToLong(count).sum();
   }
@@ -81,9 +93,8 @@ public final class BillShortfalls {
     return switch (shortfall.cause()) {
       case LATE_INPUT -> shortfall.shareOf(selected);
       case INVALID_INPUT ->
-          Math.max(
-              shortfall.shareOf(events),
-              owners.selected() / Math.max(1.0, (double) (validSelected() + owners.selected())));
+          Tolerance.shareOf(
+              sum(ExactTotals::ownInvalid), validSelected() + sum(ExactTotals::ownInvalid));
       default -> shortfall.shareOf(events);
     };
   }
@@ -107,52 +118,58 @@ public final class BillShortfalls {
     return open.stream().mapToDouble(this::shareOf).sum() > tolerance;
   }
 
-  private Optional<String> sourceBeyond(double tolerance, List<Shortfall> open) {
-    return bySource.beyond(tolerance, open);
+  /** Empty if they are within the tolerance, and otherwise perhaps a sentence on whose they are. */
+  private Optional<String> excess(double tolerance, List<Shortfall> open) {
+    var causes = open.stream().map(Shortfall::cause).distinct().toList();
+    return isBeyond(tolerance, open)
+        ? Optional.of("")
+        : bySource
+            .beyond(tolerance, open)
+            .or(() -> byGroup.beyond(new Tolerance(tolerance), causes, parts))
+            .map(" "::concat);
   }
 
-  /**
-   * Whether the verdict depends on which sources some events were of, and the parts may overstate
-   * that.
-   */
-  public boolean needsSources(double tolerance, Collection<ShortfallCause> accepted) {
-    List<Shortfall> open = open(accepted);
-    return (parts.stream().anyMatch(ExactTotals::guessesSources)
-            || !open.stream().allMatch(each -> each.doubt().knowsSources()))
-        && !isBeyond(tolerance, open)
-        && sourceBeyond(tolerance, open).isPresent();
-  }
-
-  /** Whether it would be refused only for late events, some of which it did not read itself. */
-  public boolean needsLateTimes(double tolerance, Collection<ShortfallCause> accepted) {
-    List<Shortfall> open = open(accepted);
-    var others = open.stream().filter(each -> each.cause() != ShortfallCause.LATE_INPUT).toList();
+  /** Whether it has late or invalid events that are not accepted, and that only results told of. */
+  public boolean restsOnCounts(Collection<ShortfallCause> accepted) {
     return parts.stream()
-            .anyMatch(part -> part.guessesSources() && part.events(EventTiming.LATE) > 0)
-        && isBeyond(tolerance, open)
-        && !isBeyond(tolerance, others);
+        .filter(ExactTotals::isFromResults)
+        .anyMatch(
+            part ->
+                (part.invalid() > 0 && !accepted.contains(ShortfallCause.INVALID_INPUT))
+                    || (part.events(EventTiming.LATE) > 0
+                        && !accepted.contains(ShortfallCause.LATE_INPUT)));
+  }
+
+  /** Whether it would be refused for counts from results, which may overstate what it lacks. */
+  public boolean needsInput(double tolerance, Collection<ShortfallCause> accepted) {
+    List<Shortfall> open = open(accepted);
+    return (restsOnCounts(accepted) || !open.stream().allMatch(each -> each.doubt().knowsSources()))
+        && excess(tolerance, open).isPresent();
   }
 
   /**
-   * Throws a {@link SetupException} if those that are not accepted add up to more than a share of
-   * the events, or of those of the sources on which some sum rests.
+   * Throws a {@link SetupException} if those that are not accepted are past the {@link Tolerance}.
    */
   public void requireWithin(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open = open(accepted);
-    boolean isBeyond = isBeyond(tolerance, open);
-    Optional<String> ofSource = isBeyond ? Optional.empty() : sourceBeyond(tolerance, open);
-    if (isBeyond || ofSource.isPresent()) {
+    Optional<String> excess = excess(tolerance, open);
+    if (excess.isPresent()) {
       throw new SetupException(
-          ("There is no bill, since it may be off by more than the job's tolerance of %s%%. %s"
+          ("There is no %s, since it may be off by more than the job's tolerance of %s. %s%s"
                   + " To print it as it is, give --accept %s.")
               .formatted(
-                  BigDecimal.valueOf(tolerance)
-                      .movePointRight(2)
-                      .stripTrailingZeros()
-                      .toPlainString(),
-                  Stream.concat(open.stream().map(Shortfall::explanation), ofSource.stream())
-                      .collect(joining(" ")),
+                  answer,
+                  new Tolerance(tolerance),
+                  open.stream().map(Shortfall::explanation).collect(joining(" ")),
+                  excess.get(),
                   open.stream().map(each -> each.cause().code()).distinct().collect(joining(","))));
+    }
+  }
+
+  /** The same for a sample, which has too few of a group's or a source's events to judge those. */
+  public void requireSampleWithin(double tolerance, Collection<ShortfallCause> accepted) {
+    if (isBeyond(tolerance, open(accepted))) {
+      requireWithin(tolerance, accepted);
     }
   }
 }

@@ -30,4 +30,9 @@ public enum EventTiming {
     }
     return timeMs < arrivalMs - FAR_MS ? FAR_BEHIND : LATE_FOR_EARLIER;
   }
+
+  /** Whether the bill may lack it. */
+  boolean isLacking() {
+    return this != COUNTED && this != ELSEWHERE && this != LATE_FOR_EARLIER;
+  }
 }

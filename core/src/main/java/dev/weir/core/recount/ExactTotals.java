@@ -3,6 +3,7 @@ package dev.weir.core.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.aggregate.AggregateFunction;
+import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.aggregate.SketchBounds;
@@ -14,10 +15,12 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.GroupMap;
+import dev.weir.core.job.InvalidEventOwner;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.sketch.Sketch;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -36,8 +39,10 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -100,9 +105,15 @@ public final class ExactTotals {
 
   private long events;
   private long invalid;
-  private final InvalidEventOwners owners = new InvalidEventOwners();
+
+  /** The invalid events that may pass the query's WHERE. */
+  private long ownInvalid;
+
+  private long[] usedByKey = {};
+  private final InvalidEventOwner owner;
+  private final GroupShares byGroup = new GroupShares();
   private final SourceShares bySource;
-  private boolean guessesSources;
+  private boolean isFromResults;
   private String unreadableSchema;
   private final NavigableMap<Long, Long> eventsWithoutSchema = new TreeMap<>();
 
@@ -127,6 +138,7 @@ public final class ExactTotals {
             .distinct()
             .toList();
     states = newStates();
+    owner = new InvalidEventOwner(compiled.job(), query);
     bySource = new SourceShares(compiled.job(), query, aggregates);
     event = new Event(compiled.job().fields().size());
     keyFields = new Event(compiled.job().fields().size());
@@ -196,14 +208,11 @@ public final class ExactTotals {
     }
     boolean isAdmitted = query.where().test(event);
     long eventClass = isAdmitted ? classifier.classOf(paneStartMs, event) : Classifier.LEFT_OUT;
-    if (isAdmitted && valid) {
-      EventTiming timing = classifier.timingOf(paneStartMs, event, at);
-      eventsByTiming[TIMINGS.indexOf(timing)]++;
-      bySource.add(timing);
-    }
+    boolean isUsed = isAdmitted && valid && count(classifier.timingOf(paneStartMs, event, at));
     if (eventClass != Classifier.LEFT_OUT) {
       spellGroupKey(eventClass);
       int key = keys.add(groupKey.array(), 0, groupKey.limit());
+      countUsed(key, isUsed ? 1 : 0);
       for (int i = 0; i < aggregates.size(); i++) {
         Aggregate aggregate = aggregates.get(i);
         int field = aggregate.field();
@@ -217,32 +226,56 @@ public final class ExactTotals {
     }
   }
 
-  /** Notes whose the invalid event in hand is, as far as its key and its good fields say. */
-  private void noteOwner(boolean keyed) {
-    Predicate<Integer> isKnown =
-        field ->
-            (keyed && compiled.job().strata().contains(field))
-                || (event.hasBadFields() && !event.isBad(field));
-    if (query.where().fields().allMatch(isKnown) && query.where().test(event)) {
-      owners.addSelected(1);
-      if (groupFields.length > 0 && query.groupBy().stream().allMatch(isKnown)) {
-        spellGroupKey(0);
-        owners.add(valuesAt(groupKey), 1);
-      }
+  /** Counts the valid event in hand, and says whether it is in all of its windows. */
+  private boolean count(EventTiming timing) {
+    eventsByTiming[TIMINGS.indexOf(timing)]++;
+    bySource.add(timing);
+    if (timing.isLacking() && groupFields.length > 0) {
+      spellGroupKey(0);
+      byGroup.add(valuesAt(groupKey), new UnusedByGroup.Counts(0, 1, 0));
     }
+    return timing == EventTiming.COUNTED;
   }
 
-  InvalidEventOwners invalidOwners() {
-    return owners;
+  private void countUsed(int key, long more) {
+    usedByKey = FlatArrays.reserve(usedByKey, key + 1);
+    usedByKey[key] += more;
+  }
+
+  private void noteOwner(boolean keyed) {
+    owner.take(event, keyed ? keyFields : null);
+    if (owner.mayBeSelected()) {
+      ownInvalid++;
+      if (owner.hasGroup()) {
+        byGroup.add(owner.group(), new UnusedByGroup.Counts(1, 0, 0));
+      }
+    }
+    owner.release();
+  }
+
+  long ownInvalid() {
+    return ownInvalid;
+  }
+
+  GroupShares byGroup() {
+    return byGroup;
+  }
+
+  /** Gives how many events at least are in a group's sums, perhaps in several parts. */
+  void forEachUsed(ObjLongConsumer<List<String>> receiver) {
+    ByteBuffer spelled = ByteBuffer.wrap(keys.names().buffer());
+    for (int key = 0; key < keys.size(); key++) {
+      receiver.accept(valuesAt(spelled.position(keys.names().start(key))), usedByKey[key]);
+    }
   }
 
   SourceShares bySource() {
     return bySource;
   }
 
-  /** Whether it has unused events that it did not read, and so may overstate a source's share. */
-  boolean guessesSources() {
-    return guessesSources;
+  /** Whether it has events that it did not read, and so may overstate what it lacks. */
+  public boolean isFromResults() {
+    return isFromResults;
   }
 
   /**
@@ -258,6 +291,12 @@ public final class ExactTotals {
     int key = keys.add(groupKey.array(), 0, groupKey.limit());
     states.forEach(state -> state.reserve(keys.size()));
     sketches.forEach((aggregate, sketch) -> sketches(aggregate).merge(key, sketch));
+    countUsed(
+        key,
+        IntStream.range(0, units.length)
+            .mapToLong(i -> compiled.job().fewestEvents(sums.get(i), units[i]))
+            .max()
+            .orElse(0));
     for (int i = 0; i < units.length; i++) {
       if (!Double.isNaN(units[i])) {
         states.get(aggregates.indexOf(sums.get(i))).add(key, (long) units[i]);
@@ -286,11 +325,18 @@ public final class ExactTotals {
       Function<String, SubsetCounts> ofSubset) {
     events += all;
     invalid += invalidOnes;
-    owners.addSelected(invalidOnes);
+    ownInvalid += invalidOnes;
     eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += counted;
     eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += late;
     bySource.addCounted(ofSubset, fewestEvents, counted + invalidOnes + late >= all);
-    guessesSources |= invalidOnes + late > 0;
+    isFromResults = true;
+  }
+
+  /** Says whose those unused events were, and how many of the invalid ones fail the WHERE. */
+  public void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held, long unselected) {
+    unused.listed().forEach((group, its) -> byGroup.add(held.apply(group), its));
+    byGroup.addToAny(unused.unlistedOfOne());
+    ownInvalid -= unselected;
   }
 
   private List<StateColumn> newStates() {
@@ -334,15 +380,18 @@ public final class ExactTotals {
   public ExactTotals absorb(ExactTotals other) {
     events += other.events;
     invalid += other.invalid;
-    owners.absorb(other.owners);
+    ownInvalid += other.ownInvalid;
+    byGroup.absorb(other.byGroup, UnaryOperator.identity());
     bySource.absorb(other.bySource);
-    guessesSources |= other.guessesSources;
+    isFromResults |= other.isFromResults;
     unreadableSchema = other.unreadableSchema().orElse(unreadableSchema);
     other.eventsWithoutSchema.forEach(
         (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
     longTexts.putAll(other.longTexts);
     for (int theirs = 0; theirs < other.keys.size(); theirs++) {
-      other.addTo(states, keys.add(other.keys.names(), theirs), theirs);
+      int key = keys.add(other.keys.names(), theirs);
+      other.addTo(states, key, theirs);
+      countUsed(key, other.usedByKey[theirs]);
     }
     Arrays.setAll(eventsByTiming, i -> eventsByTiming[i] + other.eventsByTiming[i]);
     shortfalls.addAll(other.shortfalls);
@@ -358,9 +407,11 @@ public final class ExactTotals {
     return shortfalls;
   }
 
-  /** Counts late events that were found in a partition, beyond its input. */
-  public void countLate(int partition, long more) {
-    bySource.addLate(compiled.job().sourceOf(partition), more);
+  /** Counts the late and early events that were found beyond its input. */
+  public void countLate(ExactTotals found) {
+    long more = found.events(EventTiming.LATE) + found.events(EventTiming.AHEAD);
+    byGroup.absorb(found.byGroup, its -> new UnusedByGroup.Counts(0, its.late(), 0));
+    bySource.addLate(found.bySource);
     eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += more;
   }
 

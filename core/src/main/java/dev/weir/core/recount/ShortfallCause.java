@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.sample.UnusedByGroup;
 import java.util.Locale;
 
 /** Why a total or a bill may lack events, although all of its input was read. */
@@ -11,6 +12,15 @@ public enum ShortfallCause {
   UNCERTAIN_CUT,
   /** Results may be from a build that gave the query a wrong meaning. */
   MISREAD;
+
+  /** How many of some unused events it accounts for. */
+  public long eventsOf(UnusedByGroup.Counts unused) {
+    return switch (this) {
+      case INVALID_INPUT -> unused.invalid();
+      case LATE_INPUT -> unused.late() + unused.wild();
+      default -> 0;
+    };
+  }
 
   /** Its name among a total's {@code reasons}, and after a bill's {@code --accept}. */
   public String code() {

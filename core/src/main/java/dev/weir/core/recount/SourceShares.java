@@ -78,10 +78,8 @@ final class SourceShares {
   /** A valid event that passes the query's WHERE. */
   void add(EventTiming timing) {
     for (Counts counts : ofSource) {
-      switch (timing) {
-        case COUNTED, ELSEWHERE, LATE_FOR_EARLIER -> counts.used++;
-        default -> counts.late++;
-      }
+      counts.late += timing.isLacking() ? 1 : 0;
+      counts.used += timing.isLacking() ? 0 : 1;
     }
   }
 
@@ -113,10 +111,11 @@ final class SourceShares {
         });
   }
 
-  /** Late events of one source that were found beyond a bill's input. */
-  void addLate(int source, long late) {
-    bySubset.forEach(
-        (subset, counts) -> counts.late += Sources.has(subset.sources(), source) ? late : 0);
+  /** Takes only the late events of input that lies beyond a bill's. */
+  void addLate(SourceShares beyond) {
+    beyond.bySubset.forEach(
+        (subset, theirs) ->
+            bySubset.computeIfAbsent(subset, any -> new Counts()).late += theirs.late);
   }
 
   void absorb(SourceShares other) {

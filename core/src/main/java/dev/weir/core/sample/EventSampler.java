@@ -226,6 +226,7 @@ final class EventSampler {
   private boolean passOver(EventBatch.Events at) {
     if (at.isTombstone() && passesOverTombstones) {
       decoded++;
+      invalid.addTombstone();
       return true;
     }
     return false;
@@ -293,7 +294,7 @@ final class EventSampler {
   private void addUnpeeked(EventBatch.Events at, int ofKey, boolean valid) {
     boolean keyed = ofKey != StratumTable.NO_KEY;
     if (!keyed && !valid && !hasShortKey && !isValidForSome()) {
-      invalid.add(0, event, 1, partition, range != null);
+      invalid.add(0, event, null, 1, partition, range != null);
       return;
     }
     int number = keyed ? ofKey : enterFields(at);
@@ -425,16 +426,23 @@ final class EventSampler {
 
   /** Works out what a decoded event counts as in each query, and begins its entry in the range. */
   private void judge(int number, boolean keyed, boolean valid, double keep) {
+    boolean hasKey = keyed && number != StratumTable.UNKNOWN;
     if (!valid) {
-      invalid.add(strata.shardOf(number), event, keep, partition, range != null);
       key.clear();
+      if (hasKey) {
+        Stratum.copy(compiled.job(), strata.names.buffer(), strata.names.start(number), key);
+      }
+      invalid.add(
+          strata.shardOf(number),
+          event,
+          hasKey ? key : hasShortKey ? shortKey : null,
+          keep,
+          partition,
+          range != null);
     }
-    if (keyed && testsFields && number != StratumTable.UNKNOWN) {
+    if (hasKey && testsFields) {
       // The key overrides the value for the stratum's fields.
       Stratum.copy(compiled.job(), strata.names.buffer(), strata.names.start(number), event);
-      if (!valid) {
-        key.copy(stratumFields, event);
-      }
     }
     views.judge(valid, keyed ? key : hasShortKey ? shortKey : null);
     for (int i = 0; i < sketches.length && number != StratumTable.UNKNOWN; i++) {

@@ -29,9 +29,20 @@ final class InvalidEventTally {
 
   private long unreadable;
 
+  // From format 5. Shard 0 gives these for all shards.
+  private final boolean countsOwners;
+  private final InvalidOwnerTally[] owners;
+  private long tombstones;
+
   InvalidEventTally(CompiledJob compiled, int shards) {
     this.compiled = compiled;
     validity = compiled.validity();
+    countsOwners = compiled.job().rules().countsUnusedByGroup();
+    owners =
+        compiled.job().queries().stream()
+            .filter(any -> countsOwners)
+            .map(query -> new InvalidOwnerTally(compiled, query))
+            .toArray(InvalidOwnerTally[]::new);
     rules = validity.loosestRule();
     seenByShard = new long[shards];
     seen = new long[shards * rules];
@@ -45,6 +56,14 @@ final class InvalidEventTally {
     Arrays.fill(estimates, 0);
     inOpenRanges.clear();
     unreadable = 0;
+    for (InvalidOwnerTally each : owners) {
+      each.clear();
+    }
+    tombstones = 0;
+  }
+
+  void addTombstone() {
+    tombstones += countsOwners ? 1 : 0;
   }
 
   /** Such an event may be of any group, so only the count of all shards has it. */
@@ -55,12 +74,18 @@ final class InvalidEventTally {
   }
 
   /** Takes an event whose decode gave a reason. One that belongs to no group is shard 0's. */
-  void add(int shard, Event event, double keep, int partition, boolean isInRange) {
+  void add(int shard, Event event, Event key, double keep, int partition, boolean isInRange) {
     seenByShard[shard]++;
     int source = compiled.job().sourceOf(partition);
+
     for (int rule = 0; rule < rules; rule++) {
       if (validity.reads(rule, source) && !validity.passes(rule, event)) {
         int at = shard * rules + rule;
+        for (InvalidOwnerTally each : owners) {
+          if (each.rule == rule) {
+            each.add(event, key, keep);
+          }
+        }
         seen[at]++;
         estimates[at] += 1 / keep;
         if (isInRange) {
@@ -79,6 +104,18 @@ final class InvalidEventTally {
   }
 
   InvalidEvents ofShard(int shard) {
+    InvalidEvents counts = countsOf(shard);
+    if (shard > 0 || !countsOwners) {
+      return counts;
+    }
+    Map<String, InvalidEvents.Count> byQuery = new HashMap<>();
+    for (InvalidOwnerTally each : owners) {
+      byQuery.put(each.query, each.owners());
+    }
+    return counts.plus(new InvalidEvents(0, 0, byQuery, tombstones));
+  }
+
+  private InvalidEvents countsOf(int shard) {
     if (seenByShard[shard] == 0 || compiled.job().rules().isBeforeFormat4()) {
       return new InvalidEvents(seenByShard[shard]);
     }
@@ -93,7 +130,7 @@ final class InvalidEventTally {
   InvalidEvents ofAllShards() {
     return IntStream.range(0, seenByShard.length)
         .filter(shard -> seenByShard[shard] > 0)
-        .mapToObj(this::ofShard)
+        .mapToObj(this::countsOf)
         .reduce(new InvalidEvents(0, unreadable, Map.of()), InvalidEvents::plus);
   }
 }

@@ -13,32 +13,54 @@ import java.util.stream.Stream;
  * @param seen those that were decoded, and were invalid for any query
  * @param unreadable those of them that lacked a usable schema, and so may be worth anything
  * @param byQuery by name, for the queries whose own count is not just that
+ * @param tombstones the records that were no events at all
  */
-public record InvalidEvents(long seen, long unreadable, Map<String, Count> byQuery) {
+public record InvalidEvents(
+    long seen, long unreadable, Map<String, Count> byQuery, long tombstones) {
   public static final InvalidEvents NONE = new InvalidEvents(0);
 
   /** Before format 4 a record has only {@code seen}. In its place, this says that more follows. */
   private static final long IN_FULL = -1;
 
+  /** The same from format 5, if there are tombstones or any event said whose it was. */
+  private static final long WITH_OWNERS = -2;
+
   /**
    * One query's invalid events.
    *
    * @param estimate with each one that was seen divided by its keep probability
+   * @param unselected those of the estimate that are known to fail the query's WHERE
    */
-  public record Count(long seen, double estimate) {
+  public record Count(long seen, double estimate, long unselected, UnusedByGroup byGroup) {
+    public Count(long seen, double estimate) {
+      this(seen, estimate, 0, UnusedByGroup.NONE);
+    }
+
+    private boolean hasOwners() {
+      return unselected > 0 || !byGroup.isEmpty();
+    }
+
     /** The estimate in whole events, and never fewer than were seen. */
     public long rounded() {
       return Math.max(seen, Math.round(estimate));
     }
 
     Count plus(Count other) {
-      return new Count(seen + other.seen, estimate + other.estimate);
+      return new Count(
+          seen + other.seen,
+          estimate + other.estimate,
+          unselected + other.unselected,
+          byGroup.plus(other.byGroup));
     }
   }
 
   public InvalidEvents {
     byQuery = new TreeMap<>(byQuery); // Replay compares bytes, so the order is fixed.
     byQuery.values().removeIf(new Count(seen, (double) seen)::equals);
+  }
+
+  public InvalidEvents(long seen, long unreadable, Map<String, Count> byQuery) {
+    this(seen, unreadable, byQuery, 0);
   }
 
   /** Events that were invalid for every query, with none shed or skipped. */
@@ -56,36 +78,52 @@ public record InvalidEvents(long seen, long unreadable, Map<String, Count> byQue
 
   /** As they would be in a job with just this query. */
   public InvalidEvents only(Query query) {
-    return new InvalidEvents(of(query).seen, unreadable, Map.of(query.name(), of(query)));
+    return new InvalidEvents(
+        of(query).seen, unreadable, Map.of(query.name(), of(query)), tombstones);
   }
 
   public InvalidEvents plus(InvalidEvents other) {
     Map<String, Count> sums = new TreeMap<>();
     Stream.concat(byQuery.keySet().stream(), other.byQuery.keySet().stream())
         .forEach(query -> sums.put(query, of(query).plus(other.of(query))));
-    return new InvalidEvents(seen + other.seen, unreadable + other.unreadable, sums);
+    return new InvalidEvents(
+        seen + other.seen, unreadable + other.unreadable, sums, tombstones + other.tombstones);
   }
 
   public WireWriter write(WireWriter out) {
-    if (byQuery.isEmpty() && unreadable == 0) {
+    boolean hasOwners = tombstones > 0 || byQuery.values().stream().anyMatch(Count::hasOwners);
+    if (byQuery.isEmpty() && unreadable == 0 && !hasOwners) {
       return out.number(seen);
     }
-    out.number(IN_FULL).number(seen).number(unreadable).number(byQuery.size());
-    byQuery.forEach((query, count) -> out.text(query).number(count.seen).real(count.estimate));
-    return out;
+    out.number(hasOwners ? WITH_OWNERS : IN_FULL)
+        .number(seen)
+        .number(unreadable)
+        .number(byQuery.size());
+    byQuery.forEach(
+        (query, count) -> {
+          out.text(query).number(count.seen).real(count.estimate);
+          if (hasOwners) {
+            count.byGroup.write(out.number(count.unselected));
+          }
+        });
+    return hasOwners ? out.number(tombstones) : out;
   }
 
   public static InvalidEvents read(WireReader in) {
     long first = in.number();
-    if (first != IN_FULL) {
+    if (first != IN_FULL && first != WITH_OWNERS) {
       return new InvalidEvents(first);
     }
     long seen = in.number();
     long unreadable = in.number();
     Map<String, Count> byQuery = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
-      byQuery.put(in.text(), new Count(in.number(), in.real()));
+      byQuery.put(
+          in.text(),
+          first == IN_FULL
+              ? new Count(in.number(), in.real())
+              : new Count(in.number(), in.real(), in.number(), UnusedByGroup.read(in)));
     }
-    return new InvalidEvents(seen, unreadable, byQuery);
+    return new InvalidEvents(seen, unreadable, byQuery, first == IN_FULL ? 0 : in.number());
   }
 }

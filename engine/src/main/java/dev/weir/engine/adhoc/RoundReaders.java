@@ -7,6 +7,7 @@ import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.adhoc.RoundSums;
 import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.scan.RangeQueue;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -17,7 +18,10 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Reads a plan's rounds from a {@link RangeQueue}. A round counts only once all before it do, since
@@ -50,6 +54,8 @@ public final class RoundReaders implements AutoCloseable {
   private final Queue<Round> uncounted = new ArrayDeque<>();
   private final RangeQueue<Round> untaken;
   private long dealt;
+
+  private final Set<String> withGaps = new ConcurrentSkipListSet<>();
 
   /**
    * Starts to read.
@@ -105,6 +111,7 @@ public final class RoundReaders implements AutoCloseable {
         for (int i = 0; i < round.blocks().size() && !untaken.isStopped(); i++) {
           OffsetStretch block = round.blocks().get(i);
           sums.begin(block, input.isStampedByBrokers(block.partition()));
+          AtomicLong unfound = new AtomicLong(block.length());
           fetcher.read(
               block.partition(),
               block.from(),
@@ -115,11 +122,27 @@ public final class RoundReaders implements AutoCloseable {
                   round.ofProducers().set(block.partition());
                 }
                 sums.add(batch);
+                unfound.addAndGet(-offsetsFilled(batch, block));
               });
+          if (unfound.get() > 0) {
+            input.topicOf(block.partition()).ifPresent(withGaps::add);
+          }
         }
         round.sums().complete(sums);
       }
     }
+  }
+
+  /** None if the batch has lost records. A transaction's marker fills its one offset. */
+  private static long offsetsFilled(EventBatch batch, OffsetStretch block) {
+    return Math.max(1, batch.events()) < batch.nextOffset() - batch.baseOffset()
+        ? 0
+        : Math.min(block.to(), batch.nextOffset()) - Math.max(block.from(), batch.baseOffset());
+  }
+
+  /** The compacted topics in which it has met offsets without a record. */
+  public List<String> compactedAway() {
+    return input.compacted().stream().filter(withGaps::contains).toList();
   }
 
   public boolean isDone() {

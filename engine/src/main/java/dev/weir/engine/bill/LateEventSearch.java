@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
 import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
-import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
@@ -17,7 +16,6 @@ import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.follow.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +70,7 @@ record LateEventSearch(
   private void add(ExactTotals bill, Supplier<List<Tail>> where, int threads) {
     try {
       RangeQueue<Tail> tails = RangeQueue.of(where.get());
-      tails.run(threads, () -> count(tails)).forEach(late -> late.forEach(bill::countLate));
+      tails.run(threads, () -> count(tails)).forEach(bill::countLate);
     } catch (KafkaException e) {
       bill.note(
           new Shortfall(
@@ -111,26 +109,19 @@ record LateEventSearch(
         .collect(toMap(each -> input.numberOf(each.getKey()), each -> each.getValue().offset()));
   }
 
-  /** Reads tails until none is left, and gives the late events by partition. */
-  private Map<Integer, Long> count(RangeQueue<Tail> tails) {
-    Map<Integer, Long> late = new HashMap<>();
+  /** Reads tails until none is left. */
+  private ExactTotals count(RangeQueue<Tail> tails) {
     ExactTotals found = newTotals.get();
     Consumer<FetchedBatch> add = batch -> found.add(paneMs, batch);
     try (var committed = new BlockingBatchFetcher(kafka, input);
         var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, input)) {
       for (var next = tails.take(); next.isPresent(); next = tails.take()) {
         Tail tail = next.get();
-        long before = leftOut(found);
         found.beginPartition(tail.partition);
         committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
         uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);
-        late.put(tail.partition, leftOut(found) - before);
       }
     }
-    return late;
-  }
-
-  private static long leftOut(ExactTotals found) {
-    return found.events(EventTiming.LATE) + found.events(EventTiming.AHEAD);
+    return found;
   }
 }

@@ -29,6 +29,16 @@ public final class MissingSchemaCheck {
   private MissingSchemaCheck() {}
 
   /** Throws a {@link SetupException} if a bill may lack events that were valid. */
+  public static void requireNone(ExactTotals answer) {
+    if (answer.unreadableSchema().isPresent() || !answer.eventsWithoutSchema().isEmpty()) {
+      throw new SetupException(
+          "There is no answer, since %s. If those events are junk, give --unknown-schemas-are-invalid."
+              .formatted(
+                  answer.unreadableSchema().orElse("the registry has no schema for some events")));
+    }
+  }
+
+  /** The same, unless a job's results show that they were invalid at the time. */
   public static void require(KafkaSettings kafka, JobHistory history, List<ExactTotals> bill) {
     NavigableMap<Long, Long> byWindow = new TreeMap<>();
     for (ExactTotals part : bill) {

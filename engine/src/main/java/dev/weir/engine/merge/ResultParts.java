@@ -4,6 +4,7 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -13,6 +14,7 @@ import dev.weir.core.merge.ResultRows;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.InvalidEvents;
+import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.block.JsonRecordBuilder;
@@ -50,6 +52,8 @@ public final class ResultParts {
   private final UncertainCutAnswer doubted;
   private final boolean isSelective;
   private final Map<String, SubsetCounts> bySource;
+  private final UnusedByGroup unusedByGroup;
+  private final List<Field> groupFields;
 
   private ResultParts(Job job, Result result, Query query, boolean late) {
     this(
@@ -59,6 +63,7 @@ public final class ResultParts {
         query.measures().stream().map(Measure::name).toList(),
         result.windowMs() + job.windowLengthMs(),
         result.countsOf(SourceSubset.allOf(job, query), query),
+        UnusedByGroup.NONE,
         late);
   }
 
@@ -70,6 +75,7 @@ public final class ResultParts {
         window.composition().columns().stream().map(ComposedQuery.Column::name).toList(),
         window.endMs(),
         window.bySource(),
+        window.lateByGroup(),
         late);
   }
 
@@ -80,7 +86,10 @@ public final class ResultParts {
       List<String> measures,
       long endMs,
       Map<String, SubsetCounts> bySource,
+      UnusedByGroup lateByGroup,
       boolean late) {
+    unusedByGroup = result.invalidIn(query).byGroup().plus(lateByGroup);
+    groupFields = job.groupFields(query);
     this.bySource = bySource;
     this.result = result.seenBy(job, query);
     this.query = query;
@@ -198,6 +207,8 @@ public final class ResultParts {
     if (window.composition().eventTime().isPresent()) {
       field("events_late").number(window.eventsLate());
       field("events_wild").number(window.eventsWild());
+      groups("invalid_before", window.invalidNearby().before());
+      groups("invalid_after", window.invalidNearby().after());
       if (window.lateTimes().isPresent()) {
         field("late_from").number(window.lateTimes().get().fromMs());
         field("late_to").number(window.lateTimes().get().toMs());
@@ -232,6 +243,7 @@ public final class ResultParts {
             List.of(),
             window.endMs(),
             Map.of(),
+            UnusedByGroup.NONE,
             false);
     return List.of(writer.promisingNothing(least, 1, window.unrecountable().get()));
   }
@@ -310,6 +322,13 @@ public final class ResultParts {
     if (invalid.rounded() > invalid.seen()) {
       field("events_invalid_estimate").number(invalid.rounded());
     }
+    if (invalid.unselected() > 0) {
+      field("events_invalid_unselected").number(invalid.unselected());
+    }
+    if (result.invalid().tombstones() > 0) {
+      field("tombstones").number(result.invalid().tombstones());
+    }
+    groups("unused_by_group", unusedByGroup);
     if (!bySource.isEmpty()) {
       countsBySource(first);
     }
@@ -343,6 +362,12 @@ public final class ResultParts {
       field("likely").number(most.likely());
     }
     json.raw("}");
+  }
+
+  private void groups(String name, UnusedByGroup unused) {
+    if (!unused.isEmpty()) {
+      UnusedGroupsJson.write(unused, groupFields, field(name));
+    }
   }
 
   private void countsBySource(boolean withEvents) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.stream.Stream;
 
 /**
  * A {@code window} record of the results topic: what one shard says about one query's window.
@@ -24,6 +25,7 @@ import java.util.OptionalDouble;
  * @param eventsMissing null if their number is unknown
  * @param eventsUnread those of the missing events that are counted and safe in the log
  * @param eventsInvalidEstimate the invalid events, seen or not; 0 if all were seen
+ * @param eventsInvalidUnselected those of all shards that are known to fail the query's WHERE
  * @param eventsLate in event time, those that came after a window of theirs had closed
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
@@ -49,6 +51,11 @@ public record ShardWindowRecord(
     long eventsUnread,
     long eventsInvalid,
     long eventsInvalidEstimate,
+    long eventsInvalidUnselected,
+    long tombstones,
+    UnusedGroupsRecord unusedByGroup,
+    UnusedGroupsRecord invalidBefore,
+    UnusedGroupsRecord invalidAfter,
     long eventsLate,
     long eventsWild,
     long eventsLateError,
@@ -76,6 +83,9 @@ public record ShardWindowRecord(
 
   public ShardWindowRecord {
     bySource = bySource == null ? Map.of() : Map.copyOf(bySource);
+    unusedByGroup = Objects.requireNonNullElse(unusedByGroup, UnusedGroupsRecord.NONE);
+    invalidBefore = Objects.requireNonNullElse(invalidBefore, UnusedGroupsRecord.NONE);
+    invalidAfter = Objects.requireNonNullElse(invalidAfter, UnusedGroupsRecord.NONE);
   }
 
   /**
@@ -119,6 +129,8 @@ public record ShardWindowRecord(
         && startMs >= 0
         && startMs < LATEST_MS
         && job.queries().stream().anyMatch(known -> isWindowOf(job, known))
+        && Stream.of(unusedByGroup, invalidBefore, invalidAfter)
+            .allMatch(UnusedGroupsRecord::isWhole)
         && unlisted != null
         && unlisted.keySet().stream().allMatch(measure -> unlisted(measure) >= 0)
         && unlisted.keySet().stream().allMatch(measure -> likelyUnlisted(measure).orElse(0) >= 0)

@@ -10,6 +10,7 @@ import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.core.sample.UnusedByGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,7 +32,7 @@ class BillShortfallsTest {
   private static OrderStream stream(String windows, UnaryOperator<String> rewrite) {
     String sql =
         "SELECT shop, SUM(price) AS revenue FROM orders GROUP BY %s, shop".formatted(windows);
-    OrderStream stream = new OrderStream(sql, true, 5, 500, 1);
+    OrderStream stream = new OrderStream(sql, false, 5, 500, 1);
     stream.rewrite = rewrite;
     stream.run(30, pane -> OrderStream.Reading.EXACT);
     return stream;
@@ -90,6 +91,25 @@ class BillShortfallsTest {
   }
 
   @Test
+  void aWindowSaysWhoseTheInvalidEventsBesideItWere() {
+    OrderStream stream =
+        new OrderStream(
+            "SELECT shop, COUNT(*) FROM orders GROUP BY shop, " + TUMBLE, true, 5, 100, 1);
+    stream.rewrite =
+        order -> stream.panes.size() == 3 ? "rare {\"shop\":\"rare\",\"sold\":[]}" : order;
+
+    List<ComposedWindow> windows = stream.run(8, pane -> OrderStream.Reading.EXACT);
+
+    var ofRare = Map.of(List.of("rare"), new UnusedByGroup.Counts(100, 0, 0));
+    assertThat(windows)
+        .map(window -> window.invalidNearby().before().listed())
+        .containsOnlyOnce(ofRare);
+    assertThat(windows)
+        .map(window -> window.invalidNearby().after().listed())
+        .containsOnlyOnce(ofRare);
+  }
+
+  @Test
   void itIsRefusedPastTheToleranceUnlessThatCauseIsAccepted() {
     BillShortfalls bill = stream(TUMBLE, UnaryOperator.identity()).shortfalls(FROM_MS, TO_MS);
 
@@ -128,12 +148,11 @@ class BillShortfallsTest {
   }
 
   @Test
-  void aSmallGroupThatLostEveryEventIsNamedAndOnlyAStricterToleranceRefusesIt() {
+  void aSmallGroupThatLostEveryEventIsNamedAndRefusesTheBill() {
     BillShortfalls bill = withOneShopUnpriced("");
 
     assertThat(bill.all().get(0).explanation()).contains("They include 7 of [rare].");
-    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
-    assertThatThrownBy(() -> bill.requireWithin(0, List.of())).hasMessageContaining("[rare]");
+    assertThatThrownBy(() -> bill.requireWithin(0.001, List.of())).hasMessageContaining("[rare]");
   }
 
   @Test

@@ -109,7 +109,7 @@ final class PeriodSummary {
                 query,
                 range,
                 span.counts(),
-                ShownUnusedEvents.of(span.unusedSoFar(), job, full),
+                ShownUnusedEvents.of(span.unusedSoFar(), job, full, List.of()),
                 audit.map(its -> full ? its : its.withoutAmounts()),
                 store.exactByMs(span.counts(), range.toMs())));
   }

@@ -200,7 +200,7 @@ final class ResultsApi {
           store.totals().span(query, part.fromMs(), part.toMs()).hasUncertainCut(),
           part.toMs() < range.toMs() ? 0 : staleMs(asked, range, query),
           sum.counts(),
-          ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
+          ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup(), sum.totals()),
           order.by(),
           measures,
           ranking.matches(),
@@ -320,7 +320,11 @@ final class ResultsApi {
         staleMs(asked, range, query),
         stepMs,
         measures,
-        ShownUnusedEvents.of(points.get(points.size() - 1).unused(), job, access.readsEveryGroup()),
+        ShownUnusedEvents.of(
+            points.get(points.size() - 1).unused(),
+            job,
+            access.readsEveryGroup(),
+            List.of(points.get(points.size() - 1).total())),
         points);
   }
 

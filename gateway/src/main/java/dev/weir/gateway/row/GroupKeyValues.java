@@ -1,7 +1,9 @@
 package dev.weir.gateway.row;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 
 /** The values of a query's group fields, in the query's order. An absent value is null. */
 public final class GroupKeyValues implements Comparable<GroupKeyValues> {
@@ -18,6 +20,10 @@ public final class GroupKeyValues implements Comparable<GroupKeyValues> {
 
   public String value(int position) {
     return values[position];
+  }
+
+  public List<String> asList() {
+    return Collections.unmodifiableList(Arrays.asList(values));
   }
 
   public int size() {

@@ -35,6 +35,9 @@ record QuarterSummary(
     WindowEdges lastEdges,
     Map<Long, Stragglers> stragglers) {
 
+  /** How many of the groups with unused events it names. */
+  private static final int MOST_GROUPS = 32;
+
   /** Takes each window's entries by its position. There must be one. */
   static QuarterSummary of(NavigableMap<Long, List<WindowIndexEntry>> windows, int shards) {
     List<WindowIndexEntry> all = windows.values().stream().flatMap(List::stream).toList();
@@ -49,7 +52,8 @@ record QuarterSummary(
         WindowIndexEntry.eventsOf(windows.values()),
         all.stream()
             .map(WindowIndexEntry::events)
-            .reduce(WindowEvents.NONE, WindowEvents::plusUnused),
+            .reduce(WindowEvents.NONE, WindowEvents::plusUnused)
+            .listingAtMost(MOST_GROUPS),
         edgesOf(windows.firstEntry().getValue()),
         edgesOf(windows.lastEntry().getValue()),
         Map.copyOf(stragglers));

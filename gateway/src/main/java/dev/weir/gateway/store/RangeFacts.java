@@ -129,9 +129,35 @@ record RangeFacts(
             .map(WindowEvents::unused)
             .reduce(UnusedEvents.NONE, UnusedEvents::plus);
     return own.withoutLateAndWild()
-        .plus(counted(toMs, toMs + latenessMs).onlyInvalid())
+        .plus(invalidAround(fromMs, toMs))
         .plus(during.onlyLateAndWild())
-        .plus(after.onlyLate());
+        .plus(after.onlyLate())
+        .plus(UnusedEvents.ofUnread(unreadIn(toMs, untilMs)));
+  }
+
+  /** Older results do not give these, so all those of the neighbouring windows stand in. */
+  private UnusedEvents invalidAround(long fromMs, long toMs) {
+    if (rules.job().rules().countsUnusedByGroup()) {
+      return UnusedEvents.ofInvalid(
+          counted(fromMs, fromMs + 1)
+              .owners()
+              .nearby()
+              .before()
+              .plus(counted(toMs - windowMs(), toMs).owners().nearby().after()));
+    }
+    long earlinessMs =
+        rules.query().composition().orElseThrow().eventTime().orElseThrow().earlinessMs();
+    return counted(fromMs - earlinessMs - windowMs() + 1, fromMs)
+        .plus(counted(toMs, toMs + rules.schedule().latenessMs()))
+        .onlyInvalid();
+  }
+
+  private long unreadIn(long fromMs, long toMs) {
+    return periods.summaries(fromMs, toMs).stream()
+        .filter(quarter -> quarter.counted().unused().owners().unread() > 0)
+        .flatMap(quarter -> countedIn(quarter, fromMs, toMs))
+        .mapToLong(events -> events.unused().owners().unread())
+        .sum();
   }
 
   /** The first window from a position on whose count of late events is only an estimate. */

@@ -89,6 +89,10 @@ public final class SavedPeriod {
         .map(QuarterSummary::counted)
         .filter(WindowEvents::isBySource)
         .ifPresent(its -> its.writeBySource(out));
+    summary
+        .map(QuarterSummary::counted)
+        .filter(WindowEvents::hasOwners)
+        .ifPresent(its -> its.writeOwners(out));
     return out.seal();
   }
 
@@ -107,6 +111,9 @@ public final class SavedPeriod {
     long resumeMs = in.number();
     if (in.hasMore()) {
       summary = summary.map(its -> its.with(its.counted().readBySource(in)));
+    }
+    if (in.hasMore()) {
+      summary = summary.map(its -> its.with(its.counted().readOwners(in)));
     }
     return new SavedPeriod(query, startMs, parts, summary, resumeMs);
   }

@@ -172,7 +172,7 @@ public final class ShardQuarterHourSums {
                 certainty,
                 result.summary().stragglers())
             .with(result.summary().edges())
-            .with(totalling.eventsOf(result.summary())));
+            .with(totalling.eventsOf(result)));
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
     return new ShardQuarterHourSums(totalling, key, more, sums);
@@ -230,7 +230,7 @@ public final class ShardQuarterHourSums {
             recount.location(),
             checks,
             old.stragglers().max(recount.summary().stragglers()),
-            WindowEvents.of(recount.summary()),
+            totalling.eventsOf(recount),
             recount.isCorrection() ? old.recounts() + 1 : 0,
             recount.summary().edges()));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
@@ -243,7 +243,13 @@ public final class ShardQuarterHourSums {
 
   long bytes() {
     long entryBytes =
-        entries.stream().mapToLong(e -> WindowIndexEntry.BYTES + e.checks().bytes()).sum();
+        entries.stream()
+            .mapToLong(
+                e ->
+                    WindowIndexEntry.BYTES
+                        + e.checks().bytes()
+                        + e.events().unused().owners().byGroup().bytes())
+            .sum();
     return entryBytes + rollups.values().stream().mapToLong(Rollup::bytes).sum();
   }
 
@@ -263,6 +269,9 @@ public final class ShardQuarterHourSums {
     entries.forEach(entry -> entry.events().writeUnused(out));
     if (entries.stream().anyMatch(entry -> entry.events().isBySource())) {
       entries.forEach(entry -> entry.events().writeBySource(out));
+    }
+    if (entries.stream().anyMatch(entry -> entry.events().hasOwners())) {
+      entries.forEach(entry -> entry.events().writeOwners(out));
     }
     return out.seal();
   }
@@ -317,6 +326,9 @@ public final class ShardQuarterHourSums {
     }
     if (in.hasMore()) {
       entries.replaceAll(entry -> entry.with(entry.events().readBySource(in)));
+    }
+    if (in.hasMore()) {
+      entries.replaceAll(entry -> entry.with(entry.events().readOwners(in)));
     }
     return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
   }

@@ -92,10 +92,11 @@ public final class BreakdownTotals {
       adding.add(pair);
     }
     adding.sums.forEach((key, sums) -> ofParts.addCeilings(sums, adding.owedTo(key)));
+    var lacking = ofParts.finisher().shortfalls().of(unused, filter, by);
     return adding.sums.entrySet().stream()
         .map(
             own -> {
-              var shortfalls = ofParts.finisher().allowFor(unused, filter, own.getValue());
+              var shortfalls = lacking.allowFor(own.getKey(), own.getValue());
               GroupTotal total =
                   ofParts
                       .finisher()

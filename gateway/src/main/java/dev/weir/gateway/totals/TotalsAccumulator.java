@@ -79,6 +79,7 @@ public final class TotalsAccumulator {
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
   private RangeEvents events = RangeEvents.NONE;
   private UnusedEvents unused = UnusedEvents.NONE;
+  private TotalShortfalls.OfTotals lacking;
 
   /** The sums of a total, with those of open windows kept apart for pacing. */
   private static final class Parts {
@@ -113,6 +114,7 @@ public final class TotalsAccumulator {
     this.by = by;
     unlisted = rules.noneUnlisted();
     crowdedOut = unlisted;
+    lacking = rules.finisher().shortfalls().of(unused, filter, by);
     isByGroup =
         IntStream.range(0, rules.query().stated().groupBy().size())
             .allMatch(position -> filter.fixes(position, by));
@@ -146,6 +148,7 @@ public final class TotalsAccumulator {
     copy.counts = counts;
     copy.events = events;
     copy.unused = unused;
+    copy.lacking = lacking;
     return copy;
   }
 
@@ -166,6 +169,7 @@ public final class TotalsAccumulator {
     counts = counts.plus(span.counts());
     events = events.plus(span.events());
     unused = span.unusedSoFar();
+    lacking = rules.finisher().shortfalls().of(unused, filter, by);
     hasBreakdown |= span.hasBreakdown();
     span.edges().ifPresent(next -> edges = next.following(edges));
     List<List<ShardContribution>> stretches =
@@ -312,6 +316,9 @@ public final class TotalsAccumulator {
   }
 
   private List<GroupTotal> finish(Map<GroupKeyValues, Parts> byKey) {
+    lacking
+        .keys()
+        .forEach(key -> byKey.computeIfAbsent(key, any -> new Parts(rules, key, unlisted)));
     return by.length == 0 && byKey.isEmpty()
         ? List.of(withoutRows(new GroupKeyValues()))
         : byKey.values().stream().map(this::finish).toList();
@@ -344,7 +351,7 @@ public final class TotalsAccumulator {
     BoundAccumulator.addAll(sums, parts.open);
     UnlistedAllowance owed = disclosed(parts.owed);
     owed.addTo(sums);
-    var shortfalls = rules.finisher().allowFor(unused, filter, sums);
+    var shortfalls = lacking.allowFor(parts.key, sums);
     GroupTotal total =
         rules
             .finisher()
@@ -352,7 +359,7 @@ public final class TotalsAccumulator {
                 parts.key, sums, parts.sketches, reasons, shortfalls, hasUnseen, counts.missing());
     return UncertainCutTotal.of(
         rules,
-        rules.finisher().withPace(total, toPaceOn(parts, owed)),
+        rules.finisher().withPace(total, toPaceOn(parts, owed, sums)),
         edges.orElse(WindowEdges.SOUND));
   }
 
@@ -369,11 +376,11 @@ public final class TotalsAccumulator {
    * of the rows of the other windows, plus what was seen in the open ones, plus for each open one
    * as much again as each group had in its busiest window. That is an assumption and not a promise.
    */
-  private double[] toPaceOn(Parts parts, UnlistedAllowance owed) {
+  private double[] toPaceOn(Parts parts, UnlistedAllowance owed, double[] sums) {
     double[] bounded = parts.bounded.sums();
     owed.addAllowancesTo(bounded);
     disclosed(crowdedOut).addTo(bounded);
-    rules.finisher().allowFor(unused, filter, bounded);
+    lacking.allowFor(parts.key, sums, bounded);
     for (int slot = 0; slot < rules.slots(); slot++) {
       double assumed =
           BoundAccumulator.estimate(parts.open, slot) + counts.open() * parts.peaks[slot];

@@ -3,10 +3,8 @@ package dev.weir.gateway.totals;
 import dev.weir.core.compose.ComputedColumns;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Measure;
-import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.recount.ShortfallCause;
-import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.ServedBound;
 import java.util.ArrayList;
@@ -33,40 +31,18 @@ final class TotalsFinisher {
   private final ComputedColumns computed;
 
   /** By slot. Empty for a sum to which all of the query's sources can add. */
-  private final List<Optional<SourceSubset>> subsetOfSlot;
+  private final TotalShortfalls unused;
 
   TotalsFinisher(TotalsRules rules, ComputedColumns computed) {
     this.rules = rules;
     this.computed = computed;
     totalled = rules.measures();
     sketches = rules.sketches();
-    subsetOfSlot =
-        IntStream.range(0, rules.slots())
-            .mapToObj(
-                slot ->
-                    SourceSubset.of(rules.job(), rules.query(), rules.measure(slot).numerator()))
-            .toList();
+    unused = new TotalShortfalls(rules);
   }
 
-  /**
-   * If unused events are past the job's tolerance, this widens a total's sums by each at its worst,
-   * and gives their causes.
-   */
-  List<ShortfallCause> allowFor(UnusedEvents unused, GroupFilter reader, double[] sums) {
-    List<ShortfallCause> causes = unused.causes(rules.job().tolerance());
-    if (!causes.isEmpty()) {
-      UnusedEvents shown = reader.hidesUnlisted() ? unused.roundedUp() : unused;
-      rules.addCeilings(
-          sums, rules.bySlot(slot -> (double) mostLacked(shown, slot) * rules.cap(slot)));
-    }
-    return causes;
-  }
-
-  private long mostLacked(UnusedEvents unused, int slot) {
-    return subsetOfSlot
-        .get(slot)
-        .map(subset -> unused.mostOf(subset.name()).unused())
-        .orElse(unused.count() + unused.lateError());
+  TotalShortfalls shortfalls() {
+    return unused;
   }
 
   /**

@@ -200,10 +200,15 @@ public final class TotalsRules {
   }
 
   /** A job's first composed windows lack what came before it, as a range that is clipped does. */
-  public WindowEvents eventsOf(ShardWindowRecord window) {
-    return query.composition().filter(its -> its.openMs(window.endMs()) < jobStartMs).isPresent()
-        ? WindowEvents.of(window).withNoneMissing()
-        : WindowEvents.of(window);
+  public WindowEvents eventsOf(ShardResult result) {
+    WindowEvents events =
+        finisher.shortfalls().withOwnEvents(WindowEvents.of(result.summary()), result.rows());
+    return query
+            .composition()
+            .filter(its -> its.openMs(result.summary().endMs()) < jobStartMs)
+            .isPresent()
+        ? events.withNoneMissing()
+        : events;
   }
 
   public boolean isSigned(int slot) {

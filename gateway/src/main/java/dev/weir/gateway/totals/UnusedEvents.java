@@ -4,6 +4,7 @@ import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.engine.result.ShardWindowRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
  * The events that a query could not use, in all of its groups together. Counts are estimates where
  * input was sampled.
  *
- * @param all the events of which they are a share
+ * @param all the records of its sources
  * @param late in event time, those that came after their window had closed
  * @param wild in event time, those with no time or one too far ahead
  * @param lateError how far {@code late} and {@code wild} together may be from the truth
@@ -30,12 +31,22 @@ public record UnusedEvents(
     long late,
     long wild,
     long lateError,
-    Map<String, SubsetCounts> bySource) {
-
+    Map<String, SubsetCounts> bySource,
+    EventOwners owners) {
   public static final UnusedEvents NONE = new UnusedEvents(0, 0, 0, 0, 0, Map.of());
 
   public UnusedEvents {
     bySource = Map.copyOf(bySource);
+  }
+
+  public UnusedEvents(
+      long all,
+      long invalid,
+      long late,
+      long wild,
+      long lateError,
+      Map<String, SubsetCounts> bySource) {
+    this(all, invalid, late, wild, lateError, bySource, EventOwners.of(all));
   }
 
   /** What one shard counted for a window, whichever windows lack them. */
@@ -46,7 +57,8 @@ public record UnusedEvents(
         window.eventsLate(),
         window.eventsWild(),
         window.eventsLateError(),
-        window.bySource());
+        window.bySource(),
+        EventOwners.of(window));
   }
 
   public UnusedEvents plus(UnusedEvents more) {
@@ -59,7 +71,8 @@ public record UnusedEvents(
         late + more.late,
         wild + more.wild,
         lateError + more.lateError,
-        sums);
+        sums,
+        owners.plus(more.owners));
   }
 
   private SubsetCounts countsOf(String subset) {
@@ -67,19 +80,28 @@ public record UnusedEvents(
   }
 
   public SubsetCounts ofAllSources() {
-    return new SubsetCounts(all, invalid, late, wild);
+    return new SubsetCounts(owners.own(), ownInvalid(), late + owners.unread(), wild);
+  }
+
+  /** The invalid events that may pass the query's WHERE. */
+  public long ownInvalid() {
+    return Math.max(0, invalid - owners.unselected());
+  }
+
+  UnusedEvents with(EventOwners others) {
+    return new UnusedEvents(all, invalid, late, wild, lateError, bySource, others);
   }
 
   /** The most that a subset may have lost. Sampled late events may be of any source. */
   public SubsetCounts mostOf(String subset) {
     SubsetCounts own = countsOf(subset);
-    return lateError == 0
+    return lateError + owners.unread() == 0
         ? own
-        : new SubsetCounts(own.events(), own.invalid(), late + lateError, wild);
+        : new SubsetCounts(own.events(), own.invalid(), late + lateError + owners.unread(), wild);
   }
 
   UnusedEvents with(Map<String, SubsetCounts> subsets) {
-    return new UnusedEvents(all, invalid, late, wild, lateError, subsets);
+    return new UnusedEvents(all, invalid, late, wild, lateError, subsets, owners);
   }
 
   /** With counts for just these subsets, whether or not its windows had them. */
@@ -95,11 +117,37 @@ public record UnusedEvents(
     return changed;
   }
 
-  /** Changes the counts of all sources and those of each subset alike. */
+  /** Changes the counts of all sources and those of each subset and group alike. */
   private UnusedEvents map(long error, UnaryOperator<SubsetCounts> change) {
-    SubsetCounts whole = change.apply(ofAllSources());
+    SubsetCounts whole = change.apply(new SubsetCounts(all, invalid, late, wild));
+    SubsetCounts own = change.apply(new SubsetCounts(owners.own(), owners.unselected(), 0, 0));
+    UnusedByGroup groups =
+        owners
+            .byGroup()
+            .only(
+                its -> {
+                  SubsetCounts kept =
+                      change.apply(new SubsetCounts(0, its.invalid(), its.late(), its.wild()));
+                  return new UnusedByGroup.Counts(kept.invalid(), kept.late(), kept.wild());
+                });
     return new UnusedEvents(
-        whole.events(), whole.invalid(), whole.late(), whole.wild(), error, bySource(change));
+        whole.events(),
+        whole.invalid(),
+        whole.late(),
+        whole.wild(),
+        error,
+        bySource(change),
+        new EventOwners(own.events(), own.invalid(), 0, groups));
+  }
+
+  /** Invalid events that came just outside a range, and may be its own. */
+  public static UnusedEvents ofInvalid(UnusedByGroup events) {
+    return new UnusedEvents(0, events.all(), 0, 0, 0, Map.of(), new EventOwners(0, 0, 0, events));
+  }
+
+  /** Events that came after a range and that nobody has read, so that they may be late for it. */
+  public static UnusedEvents ofUnread(long events) {
+    return NONE.with(new EventOwners(0, 0, events, UnusedByGroup.NONE));
   }
 
   public UnusedEvents withoutLateAndWild() {
@@ -141,10 +189,11 @@ public record UnusedEvents(
       return List.of();
     }
     List<ShortfallCause> causes = new ArrayList<>();
-    if (invalid > 0) {
+    if (ownInvalid() > 0) {
       causes.add(ShortfallCause.INVALID_INPUT);
     }
-    if (late > 0 || wild > invalid) { // An invalid event has no time, and so may be wild too.
+    if (late + owners.unread() > 0
+        || wild > invalid) { // An invalid event has no time, and so may be wild too.
       causes.add(ShortfallCause.LATE_INPUT);
     }
     return List.copyOf(causes);
@@ -153,12 +202,14 @@ public record UnusedEvents(
   /** For a reader who may not know how many events other groups have. */
   public UnusedEvents roundedUp() {
     return map(
-        roundUp(lateError),
-        its ->
-            new SubsetCounts(0, roundUp(its.invalid()), roundUp(its.late()), roundUp(its.wild())));
+            roundUp(lateError),
+            its ->
+                new SubsetCounts(
+                    0, roundUp(its.invalid()), roundUp(its.late()), roundUp(its.wild())))
+        .with(new EventOwners(0, 0, roundUp(owners.unread()), UnusedByGroup.NONE));
   }
 
-  private static long roundUp(long events) {
+  static long roundUp(long events) {
     return (long) PowerOfTen.aboveUnlessZero((double) events);
   }
 }

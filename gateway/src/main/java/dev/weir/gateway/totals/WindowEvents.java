@@ -83,8 +83,9 @@ public record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, l
     out.number(lateFromMs).number(lateToMs);
   }
 
+  /** Owners are saved after the counts by source, so those are then saved too. */
   public boolean isBySource() {
-    return !unused.bySource().isEmpty();
+    return hasOwners() || !unused.bySource().isEmpty();
   }
 
   public void writeBySource(WireWriter out) {
@@ -99,5 +100,26 @@ public record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, l
     var read =
         new UnusedEvents(all(), in.number(), in.number(), in.number(), in.number(), Map.of());
     return new WindowEvents(missing, read, in.number(), in.number());
+  }
+
+  /** Whether it knows more of its events' owners than that they were its records. */
+  public boolean hasOwners() {
+    return !unused.owners().equals(EventOwners.of(all()));
+  }
+
+  public void writeOwners(WireWriter out) {
+    unused.owners().write(out);
+  }
+
+  public WindowEvents readOwners(WireReader in) {
+    return with(EventOwners.read(in));
+  }
+
+  public WindowEvents listingAtMost(int groups) {
+    return with(unused.owners().listingAtMost(groups));
+  }
+
+  WindowEvents with(EventOwners owners) {
+    return new WindowEvents(missing, unused.with(owners), lateFromMs, lateToMs);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.core.loss.InputLoss;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
 import java.net.InetAddress;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * {@code weir query} needs no job to have run, and {@code weir remove} deletes only a job's own.
@@ -194,6 +196,64 @@ class QueryAndRemoveIT {
         .until(
             () -> admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name),
             entry -> value.equals(entry.value()));
+  }
+
+  @Test
+  void invalidEventsAndAJobsRecordedLossesRefuseAQueryAsTheyDoABill() throws Exception {
+    try (Site site = new Site(folder);
+        var producer = Impressions.producer(Map.of());
+        var writer = site.kafka().producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      node.kill();
+      long atMs = producer.send(new ProducerRecord<>(site.input(), "junk")).get().timestamp();
+      String sql = "SELECT SUM(cost_micros) FROM events";
+
+      MistakesIT.assertExplained(query(site, atMs, atMs + 1, sql), "--accept invalid_input");
+      Site.succeed(query(site, atMs, atMs + 1, sql, "--accept=invalid_input"));
+
+      byte[] loss = new InputLoss(atMs, atMs, atMs).toBytes();
+      writer
+          .send(
+              new ProducerRecord<>(site.topics().inputEnds(), TopicNames.INPUT_LOSSES, loss, loss))
+          .get();
+      MistakesIT.assertExplained(
+          query(site, atMs, atMs + 1, sql, "--accept=invalid_input"), "has lost events");
+      Site.succeed(query(site, atMs, atMs + 1, sql, "--accept=invalid_input", "--retained-only"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-30, late records hide that newer ones were deleted",
+      withExceptions = AssertionError.class)
+  void lateRecordsAtTheStartOfALogHideNoDeletion() throws Exception {
+    long atMs = System.currentTimeMillis();
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      for (int i = 0; i < 30; i++) {
+        producer
+            .send(
+                new ProducerRecord<>(
+                    site.input(),
+                    0,
+                    i / 10 == 1 ? atMs - 60_000 : atMs,
+                    null,
+                    EVENT.formatted("c", 1)))
+            .get();
+      }
+      admin
+          .deleteRecords(
+              Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(10)))
+          .all()
+          .get();
+
+      MistakesIT.assertExplained(
+          query(site, atMs, atMs + 1, "SELECT COUNT(*) FROM events"), "may have deleted");
+    }
   }
 
   @Test

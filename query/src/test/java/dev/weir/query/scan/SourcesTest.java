@@ -337,7 +337,7 @@ class SourcesTest {
               new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
           totals.countEvents(
               1_000_000, 999_995, 5, 0, sum -> fewest, any -> SubsetCounts.ofAnySource(5, 0, 0));
-          return new BillShortfalls(List.of(totals)).needsSources(0.001, List.of());
+          return new BillShortfalls(List.of(totals)).needsInput(0.001, List.of());
         };
 
     assertThat(List.of(100L, 10_000L)).map(needsInput).containsExactly(true, false);
@@ -345,11 +345,9 @@ class SourcesTest {
 
   @Test
   void aBillFromResultsNeedsLateEventsTimesOnlyIfTheVerdictRestsOnThem() {
-    assertThat(counted(0, 5000).needsLateTimes(0.001, List.of())).isTrue();
-    assertThat(counted(0, 5000).needsLateTimes(0.001, List.of(ShortfallCause.LATE_INPUT)))
-        .isFalse();
-    assertThat(counted(0, 500).needsLateTimes(0.001, List.of())).isFalse();
-    assertThat(counted(5000, 5000).needsLateTimes(0.001, List.of())).isFalse();
+    assertThat(counted(0, 5000).needsInput(0.001, List.of())).isTrue();
+    assertThat(counted(0, 5000).needsInput(0.001, List.of(ShortfallCause.LATE_INPUT))).isFalse();
+    assertThat(counted(0, 500).needsInput(0.001, List.of())).isFalse();
   }
 
   private BillShortfalls counted(long invalid, long late) {
@@ -370,7 +368,7 @@ class SourcesTest {
 
     totals.countEvents(1_000_000, 999_995, 5, 0, sum -> 0, counts::get);
 
-    assertThat(new BillShortfalls(List.of(totals)).needsSources(0.001, List.of())).isFalse();
+    assertThat(new BillShortfalls(List.of(totals)).needsInput(0.001, List.of())).isFalse();
     new BillShortfalls(List.of(totals)).requireWithin(0.001, List.of());
   }
 
@@ -389,7 +387,7 @@ class SourcesTest {
         .hasMessageContainingAll("2 of them are of c", "--accept uncertain_cut");
     bill.apply(two.ofSource(1)).requireWithin(0.001, List.of(ShortfallCause.UNCERTAIN_CUT));
     assertThat(List.of(two, two.ofSource(1)))
-        .map(doubt -> bill.apply(doubt).needsSources(0.001, List.of()))
+        .map(doubt -> bill.apply(doubt).needsInput(0.001, List.of()))
         .containsExactly(true, false);
   }
 

@@ -1,0 +1,80 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.job.GroupMap;
+import dev.weir.core.job.Tolerance;
+import dev.weir.core.sample.UnusedByGroup.Counts;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+
+/** Whose a bill's unused events are, where they say. A few in all can be all that a group has. */
+final class GroupShares {
+  private static final int NAMED_GROUPS = 5;
+
+  private final Map<List<String>, Counts> unused = new GroupMap<>();
+
+  /** What any group may lack besides, since results list only the groups with most. */
+  private Counts ofAny = Counts.NONE;
+
+  void add(List<String> group, Counts more) {
+    if (!group.isEmpty()) {
+      unused.merge(group, more, Counts::plus);
+    }
+  }
+
+  void addToAny(Counts more) {
+    ofAny = ofAny.plus(more);
+  }
+
+  void absorb(GroupShares other, UnaryOperator<Counts> part) {
+    other.unused.forEach((group, its) -> add(group, part.apply(its)));
+    addToAny(part.apply(other.ofAny));
+  }
+
+  /** Describes the groups that lack more than the tolerance of their own events. */
+  Optional<String> beyond(
+      Tolerance tolerance, Collection<ShortfallCause> causes, List<ExactTotals> parts) {
+    ToLongFunction<Counts> lacking =
+        its -> causes.stream().mapToLong(cause -> cause.eventsOf(its)).sum();
+    if (tolerance.isExceededBy(lacking.applyAsLong(ofAny), 0)) {
+      return Optional.of(
+          "Results do not name the group of each, so a group may have lost all that it had.");
+    }
+    Map<List<String>, Long> own = new GroupMap<>();
+    unused.forEach((group, its) -> own.put(group, its.all()));
+    if (!own.isEmpty()) {
+      parts.forEach(
+          part ->
+              part.forEachUsed(
+                  (group, events) -> own.computeIfPresent(group, (same, sum) -> sum + events)));
+    }
+    return name((group, its) ->
+            tolerance.isExceededBy(lacking.applyAsLong(its), own.get(group))
+                ? lacking.applyAsLong(its)
+                : 0)
+        .map("Some groups lack more than that of their own events: %s."::formatted);
+  }
+
+  /** A space and a sentence that names the groups with most, or nothing if none is known. */
+  String mostInvalid() {
+    return name((group, its) -> its.invalid()).map(" They include %s."::formatted).orElse("");
+  }
+
+  private Optional<String> name(ToLongBiFunction<List<String>, Counts> events) {
+    return unused.entrySet().stream()
+        .map(each -> Map.entry(each.getKey(), events.applyAsLong(each.getKey(), each.getValue())))
+        .filter(each -> each.getValue() > 0)
+        .sorted(Map.Entry.<List<String>, Long>comparingByValue().reversed())
+        .limit(NAMED_GROUPS)
+        .map(
+            each ->
+                "%d of %.100s"
+                    .formatted(each.getValue(), each.getKey())
+                    .replaceAll("\\p{Cntrl}", "?"))
+        .reduce((some, next) -> some + ", " + next);
+  }
+}

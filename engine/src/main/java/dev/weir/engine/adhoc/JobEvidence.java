@@ -1,0 +1,123 @@
+package dev.weir.engine.adhoc;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Sources;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.core.loss.InputGaps;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.SchemaArchive;
+import dev.weir.engine.bill.MissingSchemaCheck;
+import dev.weir.engine.loss.InputInspection;
+import dev.weir.engine.recount.JobTopicRangeReader;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.binary.RegistryPatience;
+import dev.weir.query.binary.SavedSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/**
+ * What the job in a query's namespace knows of the query's topics. It knows nothing if there is no
+ * such job, if that reads other topics, or if the user may not read its own.
+ */
+public final class JobEvidence {
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final Optional<JobHistory> history;
+  private final Set<String> topics;
+
+  /** It gives this process the schemas that the job has kept. */
+  public JobEvidence(KafkaSettings kafka, Admin admin, Job asking) {
+    this.kafka = kafka;
+    this.admin = admin;
+    long read = asking.sourcesOf(asking.queries().get(0));
+    topics =
+        IntStream.range(0, asking.topics().size())
+            .filter(source -> Sources.has(read, source))
+            .mapToObj(asking.topics()::get)
+            .collect(Collectors.toSet());
+    history =
+        historyIn(new TopicNames(asking.namespace()))
+            .filter(its -> sourcesIn(its.outline(its.latest()).topics()) != 0);
+    history.ifPresent(its -> SchemaArchive.restore(kafka, its));
+    asking
+        .encoding()
+        .registry()
+        .ifPresent(address -> SavedSchema.setPatience(address, RegistryPatience.OF_COMMAND));
+  }
+
+  private Optional<JobHistory> historyIn(TopicNames names) {
+    try {
+      return KafkaFutures.await(admin.listTopics().names()).contains(names.job())
+          ? JobHistory.read(kafka, names)
+          : Optional.empty();
+    } catch (AuthorizationException hidden) {
+      return Optional.empty();
+    }
+  }
+
+  private long sourcesIn(List<String> ofJob) {
+    return IntStream.range(0, ofJob.size())
+        .filter(source -> topics.contains(ofJob.get(source)))
+        .mapToLong(source -> 1L << source)
+        .sum();
+  }
+
+  /** Says why the log may lack events that came in [fromMs, toMs), if it may. */
+  public Optional<String> whyNotWhole(long fromMs, long toMs) {
+    return history.flatMap(its -> whyNotWhole(its, fromMs, toMs));
+  }
+
+  private Optional<String> whyNotWhole(JobHistory known, long fromMs, long toMs) {
+    Job job = known.job(known.latest());
+    InputGaps gaps;
+    try (var input =
+        new InputInspection(
+            kafka,
+            admin,
+            job,
+            sourcesIn(job.topics()),
+            System::currentTimeMillis,
+            RoundReaders.PATIENCE)) {
+      gaps = input.gaps(fromMs, toMs);
+    }
+    if (gaps.isLost(fromMs, toMs)
+        || hasLostPublished(known, fromMs)
+        || gaps.losses().stream()
+            .flatMapToLong(loss -> LongStream.of(loss.fromMs(), loss.seenMs()))
+            .anyMatch(
+                atMs -> hasLostPublished(known, Math.max(fromMs, Math.min(toMs - 1, atMs))))) {
+      return Optional.of("The log has lost events of this range that a node had seen.");
+    }
+    return gaps.doubts().stream()
+        .reduce(InputDoubt::through)
+        .map(
+            doubt ->
+                "The time %s is in doubt: %s. 'weir accept' ends that."
+                    .formatted(doubt, InputDoubt.CAUSE));
+  }
+
+  /** Whether the log lacks what the result for a time had, as after its topic was created again. */
+  private boolean hasLostPublished(JobHistory known, long timeMs) {
+    Job job = known.jobAt(timeMs);
+    long sources = sourcesIn(job.topics());
+    try (var reader = new JobTopicRangeReader(kafka, admin, sources)) {
+      return sources != 0 && !reader.extents(known, job.windowOf(timeMs)).lostWindows().isEmpty();
+    }
+  }
+
+  /** Throws a {@code SetupException} if events that lacked a schema may have been valid. */
+  public void requireSchemas(ExactTotals read) {
+    history.ifPresentOrElse(
+        its -> MissingSchemaCheck.require(kafka, its, List.of(read)),
+        () -> MissingSchemaCheck.requireNone(read));
+  }
+}

@@ -1,0 +1,261 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.lab.faults.rig.Wait;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Seeded stretches of sound, invalid and late events, tombstones, long names and outages. For each,
+ * totals, {@code bill}, {@code recount} and {@code query} all give the truth, or all decline.
+ */
+class ExactnessIT {
+  private static final double TOLERANCE = 0.01;
+  private static final long LATENESS_MS = 6000;
+  private static final String JOB =
+      """
+      topic: impressions
+      tolerance: 1%%
+      lateness: 6s
+      earliness: 2s
+      fields:
+        shop: {type: text}
+        kind: {type: text}
+        price: {type: integer, min: 0, max: 100}
+        sold: {type: timestamp}
+      queries:
+        sales:
+          deadline: 2s
+          sql: %s
+      """;
+
+  private enum Flaw {
+    NONE,
+    BAD_PRICE,
+    JUNK,
+    TOMBSTONE,
+    LATE
+  }
+
+  /** So many like records. */
+  private record Batch(String shop, String kind, Flaw flaw, int count) {}
+
+  private record Stretch(long fromMs, long toMs, List<Batch> batches) {}
+
+  @TempDir private Path folder;
+  private final int port = FreePorts.free();
+  private Random random;
+  private boolean inEventTime;
+  private boolean onlyClicks;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3})
+  void allFourGiveTheTruthOrAllDecline(long seed) throws Exception {
+    random = new Random(seed);
+    inEventTime = seed % 2 == 1;
+    onlyClicks = seed / 2 % 2 == 1;
+    String sql =
+        "SELECT shop, COUNT(*) AS n, SUM(price) AS paid FROM impressions %s GROUP BY TUMBLE(%sINTERVAL '10' SECOND), shop"
+            .formatted(onlyClicks ? "WHERE kind = 'click'" : "", inEventTime ? "sold, " : "");
+    try (Site site = new Site(folder, "30s", JOB.formatted(sql));
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(2, "LogAppendTime");
+      ChildProcess node = site.startNodeOn(port);
+      site.awaitWindows(all -> !all.isEmpty() && all.get(all.size() - 1).reasons().isEmpty());
+
+      List<Stretch> stretches = new ArrayList<>();
+      int down = random.nextInt(4);
+      for (List<Batch> trouble : troubles()) {
+        boolean isOutage = stretches.size() == down;
+        if (isOutage) {
+          node.kill();
+        }
+        stretches.add(send(site, producer, trouble));
+        node = isOutage ? site.startNodeOn(port) : node;
+      }
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      assertThat(stretches).map(this::isWhole).contains(true, false);
+      String asked =
+          sql.replace("'10'", "'" + Site.WINDOW_MS / 1000 + "'")
+              .replace("impressions", '"' + site.input() + '"');
+      stretches.forEach(stretch -> check(site, stretch, asked));
+    }
+  }
+
+  private List<List<Batch>> troubles() {
+    Flaw named = inEventTime ? Flaw.LATE : Flaw.BAD_PRICE;
+    List<List<Batch>> all =
+        new ArrayList<>(
+            List.of(
+                List.of(batch("small", "click", named, 2)),
+                List.of(batch(null, "", Flaw.JUNK, 150), batch(null, "", Flaw.TOMBSTONE, 30_000)),
+                List.of(batch("large", "click", named, 25)),
+                List.of(
+                    batch(null, "", Flaw.JUNK, 2),
+                    batch("large", "click", named, 2),
+                    batch("x".repeat(300), "click", Flaw.NONE, 3))));
+    // Results date late events only roughly, so the stretch that is within the tolerance comes
+    // last.
+    Collections.shuffle(all.subList(0, all.size() - 1), random);
+    return all;
+  }
+
+  private Batch batch(String shop, String kind, Flaw flaw, int least) {
+    return new Batch(shop, kind, flaw, least + random.nextInt(1 + least / 4));
+  }
+
+  /** No two stretches share the time in which their windows are open. */
+  private Stretch send(Site site, Producer<String, String> producer, List<Batch> trouble) {
+    List<Batch> batches =
+        new ArrayList<>(
+            List.of(
+                batch("large", "click", Flaw.NONE, 1000),
+                batch("large", "view", Flaw.NONE, 5000),
+                batch("small", "click", Flaw.NONE, 5)));
+    batches.addAll(trouble);
+    long fromMs = nextBoundaryMs() + (inEventTime ? 2 * Site.WINDOW_MS : 0);
+    Wait.untilTime(fromMs);
+    batches.stream()
+        .filter(each -> each.flaw != Flaw.LATE)
+        .forEach(each -> send(site, producer, each, System.currentTimeMillis()));
+    long toMs = nextBoundaryMs();
+    Wait.untilTime(inEventTime ? toMs + LATENESS_MS : toMs);
+    batches.stream()
+        .filter(each -> each.flaw == Flaw.LATE)
+        .forEach(each -> send(site, producer, each, fromMs));
+    return new Stretch(fromMs, toMs, batches);
+  }
+
+  private static void send(Site site, Producer<String, String> producer, Batch batch, long timeMs) {
+    String value =
+        switch (batch.flaw) {
+          case TOMBSTONE -> null;
+          case JUNK -> "{";
+          default ->
+              "{\"shop\":\"%s\",\"kind\":\"%s\",\"price\":%d,\"sold\":%d}"
+                  .formatted(
+                      batch.shop, batch.kind, batch.flaw == Flaw.BAD_PRICE ? 101 : 7, timeMs);
+        };
+    for (int i = 0; i < batch.count; i++) {
+      var unused = producer.send(new ProducerRecord<>(site.input(), value));
+    }
+    producer.flush();
+  }
+
+  private static long nextBoundaryMs() {
+    return (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+  }
+
+  private List<Batch> own(Stretch stretch) {
+    return stretch.batches.stream()
+        .filter(each -> each.flaw != Flaw.TOMBSTONE && !(onlyClicks && each.kind.equals("view")))
+        .toList();
+  }
+
+  private boolean isWhole(Stretch stretch) {
+    List<Batch> own = own(stretch);
+    return isWhole(own)
+        && own.stream()
+            .filter(each -> each.shop != null)
+            .collect(Collectors.groupingBy(Batch::shop))
+            .values()
+            .stream()
+            .allMatch(ExactnessIT::isWhole);
+  }
+
+  private static boolean isWhole(List<Batch> events) {
+    return events.stream().filter(each -> each.flaw != Flaw.NONE).mapToInt(Batch::count).sum()
+        <= TOLERANCE * events.stream().mapToInt(Batch::count).sum();
+  }
+
+  private void check(Site site, Stretch stretch, String sql) {
+    Map<String, Integer> truth =
+        own(stretch).stream()
+            .filter(each -> each.flaw == Flaw.NONE)
+            .collect(Collectors.toMap(Batch::shop, Batch::count, Integer::sum));
+    boolean isWhole = isWhole(stretch);
+    await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              Map<String, Integer> exact = exactTotals(stretch);
+              assertThat(truth.entrySet()).containsAll(exact.entrySet());
+              assertThat(exact.equals(truth)).as("%s in %s", exact, stretch).isEqualTo(isWhole);
+            });
+
+    String namespace = site.topics().namespace();
+    for (ChildProcess command :
+        List.of(
+            site.start(
+                "bill", "--namespace", namespace, "--from", stretch.fromMs, "--to", stretch.toMs),
+            site.start(
+                "recount",
+                "--namespace",
+                namespace,
+                "--from",
+                stretch.fromMs,
+                "--to",
+                stretch.toMs),
+            site.start(
+                "query",
+                "--job",
+                site.write("asked.yaml", site.jobText()),
+                "--from",
+                stretch.fromMs,
+                "--to",
+                stretch.toMs,
+                sql))) {
+
+      assertThat(command.awaitExit(Site.PATIENCE))
+          .as(() -> stretch + command.output())
+          .isEqualTo(isWhole ? 0 : 1);
+      if (isWhole) {
+        truth.forEach(
+            (shop, events) ->
+                assertThat(command.output())
+                    .contains("\"%s\",%d,".formatted(shop, events), "," + 7 * events));
+      } else {
+        assertThat(command.output()).contains("--accept");
+      }
+    }
+  }
+
+  /** Each shop's count, if its total is called exact. It throws while input is missing. */
+  private Map<String, Integer> exactTotals(Stretch stretch) throws IOException {
+    URI uri =
+        URI.create(
+            "http://127.0.0.1:%d/api/queries/sales/totals?by=shop&from=%d&to=%d"
+                .formatted(port, stretch.fromMs, stretch.toMs));
+    Map<String, Integer> counts = new HashMap<>();
+    try (var in = uri.toURL().openStream()) {
+      for (JsonNode row : JsonRecords.read(in.readAllBytes(), JsonNode.class).get("rows")) {
+        assertThat(row.get("reasons").toString()).doesNotContain("missing_input");
+        if (row.get("basis").asText().equals("exact") && !row.get("degraded").asBoolean()) {
+          counts.put(row.at("/group/shop").asText(), row.at("/measures/n/low").asInt());
+        }
+      }
+    }
+    return counts;
+  }
+}
