@@ -90,7 +90,7 @@ class ResultBlockTest {
             .get(0);
 
     assertThat(stream).containsSequence(0, 0, 1, 0, 2, 0, 0, 0, 2, 0);
-    assertThat(json(parse(stream)).get(2)).contains("\"name\":null");
+    assertThat(json(parse(stream)).get(3)).contains("\"name\":null");
   }
 
   @Test
