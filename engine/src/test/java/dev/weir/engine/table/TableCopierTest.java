@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableCopierTest {
 
@@ -110,6 +111,21 @@ class TableCopierTest {
     site.changeColumns();
 
     assertThat(site.ownersOf("a")).containsExactly(NO_ROW);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TABLES-24, an expired tombstone leaves no trace in its row's partition",
+      withExceptions = AssertionError.class)
+  void aRowIsNotBelievedIfItsTombstoneInAnotherPartitionExpiredUnread() {
+    site.put("a", "a", "acme");
+    site.topic.addPartition();
+    site.settle();
+    site.delete("a");
+    site.stop(2 * MemoryTableTopic.TOMBSTONE_LIFE_MS);
+    site.topic.compact(site.nowMs);
+
+    assertThat(site.ownersOf("a")).doesNotContain("acme");
   }
 
   static IntStream delaysMs() {
