@@ -7,7 +7,7 @@ restart.
 
 **Cause.** A page had 8,192 rows whatever their size, and is sorted and packed in the heap.
 
-**Fix.** A page also ends at 16 MB of names. A table is still stored in full pages, which is all that older builds
+**Fix.** A page also ends at 16 MB of names. A table of up to 96 MB is still stored in full pages, which is all that older builds
 read.
 
 **Cost.** A row of such a table takes a search among its pages. Other tables are as before.

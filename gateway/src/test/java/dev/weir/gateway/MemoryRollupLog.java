@@ -1,30 +1,35 @@
 package dev.weir.gateway;
 
+import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.RollupLog;
 import dev.weir.gateway.store.RollupWriter;
 import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.SavedPeriod;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.store.StoreRoom;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Stands in for the topics of rollups. */
 public final class MemoryRollupLog implements RollupLog {
 
-  private final Map<SavedPart, byte[]> parts = new HashMap<>();
+  private final Map<SavedPart, List<ByteBuffer>> parts = new HashMap<>();
   private final List<byte[]> index = new ArrayList<>();
   private long nextOffset = 1;
   private long bytesRead;
 
   @Override
-  public synchronized void read(List<SavedPart> wanted, BiConsumer<SavedPart, byte[]> found) {
+  public synchronized void read(
+      List<SavedPart> wanted, StoreRoom room, BiConsumer<SavedPart, List<ByteBuffer>> found) {
     for (SavedPart part : wanted.stream().filter(parts::containsKey).toList()) {
-      bytesRead += parts.get(part).length;
+      bytesRead += parts.get(part).stream().mapToLong(ByteBuffer::remaining).sum();
       found.accept(part, parts.get(part));
     }
   }
@@ -35,9 +40,10 @@ public final class MemoryRollupLog implements RollupLog {
 
   @Override
   public synchronized SavedPart write(
-      SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, byte[] bytes) {
+      SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, Consumer<WireWriter> content) {
     SavedPart part = new SavedPart(edition, tier, nextOffset, nextOffset, nextOffset++);
-    parts.put(part, bytes);
+    parts.put(part, new ArrayList<>());
+    WireWriter.inPieces(content, 1000, piece -> parts.get(part).add(ByteBuffer.wrap(piece)));
     return part;
   }
 

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,12 +26,20 @@ public final class WireReader {
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** That of any bytes that end with their own checksum. */
+  private static final long CRC_OF_SEALED = 0x48674BC7L;
+
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private final byte[] bytes;
-  private final int origin;
-  private final int limit;
+  private byte[] bytes;
+  private int origin;
+  private int limit;
   private int position;
+
+  // The rest of a message that is in pieces.
+  private Iterator<ByteBuffer> laterPieces;
+  private long laterBytes;
 
   public WireReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -75,10 +84,29 @@ public final class WireReader {
     }
   }
 
+  /**
+   * The same for a message in pieces, which need not be in the heap. The reader must not peek, or
+   * read what is compressed.
+   */
+  public static <T> Optional<T> parsePieces(
+      List<ByteBuffer> pieces, Function<WireReader, T> reader) {
+    WireReader in = new WireReader(new byte[0]);
+    in.laterPieces = pieces.iterator();
+    in.laterBytes = pieces.stream().mapToLong(ByteBuffer::remaining).sum();
+    CRC32C crc = new CRC32C();
+    pieces.forEach(piece -> crc.update(piece.duplicate()));
+    try {
+      return Optional.of(in).filter(any -> crc.getValue() == CRC_OF_SEALED).map(reader);
+    } catch (RuntimeException malformed) {
+      return Optional.empty();
+    }
+  }
+
   public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      byte next = bytes[advance(1)];
+      int at = advance(1);
+      byte next = bytes[at];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return value;
@@ -235,12 +263,14 @@ public final class WireReader {
 
   /** Passes over some bytes, and gives a reader of those alone. */
   public WireReader part(int length) {
-    return new WireReader(bytes, advance(length), length);
+    int start = advance(length);
+    return new WireReader(bytes, start, length);
   }
 
   /** Copies the next bytes to the start of an array. */
   public void copyTo(byte[] into, int length) {
-    System.arraycopy(bytes, advance(length), into, 0, length);
+    int start = advance(length);
+    System.arraycopy(bytes, start, into, 0, length);
   }
 
   /** Passes over bytes without copying them, and says how many came before. */
@@ -249,12 +279,31 @@ public final class WireReader {
   }
 
   private int advance(int length) {
-    int start = position;
-    if (length > limit - start) {
-      throw new BufferUnderflowException();
+    if (length > limit - position) {
+      takePieces(length);
     }
+    int start = position;
     position = start + length;
     return start;
+  }
+
+  /** Replaces the array with one that has at least so many unread bytes. */
+  private void takePieces(int length) {
+    if (length > remaining()) {
+      throw new BufferUnderflowException();
+    }
+    List<ByteBuffer> taken =
+        new ArrayList<>(List.of(ByteBuffer.wrap(bytes, position, limit - position)));
+    for (limit -= position; limit < length; ) {
+      ByteBuffer piece = laterPieces.next().duplicate();
+      taken.add(piece);
+      limit += piece.remaining();
+      laterBytes -= piece.remaining();
+    }
+    bytes = new byte[limit];
+    taken.forEach(ByteBuffer.wrap(bytes)::put);
+    origin -= position;
+    position = 0;
   }
 
   /** Returns its argument, after checking that the whole message has been read. */
@@ -271,7 +320,7 @@ public final class WireReader {
   }
 
   public int remaining() {
-    return limit - position;
+    return (int) Math.min(Integer.MAX_VALUE - 1, limit - position + laterBytes);
   }
 
   public String text() {

@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
@@ -21,6 +22,12 @@ public final class WireWriter {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Both are null unless it writes in pieces. */
+  private Consumer<byte[]> pieces;
+
+  private CRC32C ofPieces;
+  private int pieceBytes = Integer.MAX_VALUE;
+
   private byte[] bytes;
   private int size;
   private boolean hasLargeWhole;
@@ -31,6 +38,19 @@ public final class WireWriter {
 
   public WireWriter(int expectedBytes) {
     bytes = new byte[expectedBytes];
+  }
+
+  /**
+   * Hands over a sealed message in pieces of about some size, and so never holds it whole. The
+   * content must only append.
+   */
+  public static void inPieces(Consumer<WireWriter> content, int pieceBytes, Consumer<byte[]> to) {
+    WireWriter out = new WireWriter();
+    out.pieces = to;
+    out.pieceBytes = pieceBytes;
+    out.ofPieces = new CRC32C();
+    content.accept(out);
+    to.accept(out.seal());
   }
 
   /** Seven bits a byte: small for small non-negative values, and correct for all. */
@@ -172,7 +192,7 @@ public final class WireWriter {
 
   /** Everything written, followed by a checksum for {@link WireReader#unseal}. */
   public byte[] seal() {
-    CRC32C crc = new CRC32C();
+    CRC32C crc = ofPieces == null ? new CRC32C() : ofPieces;
     crc.update(bytes, 0, size);
     return fixed(crc.getValue(), Integer.BYTES).toBytes();
   }
@@ -186,6 +206,17 @@ public final class WireWriter {
   }
 
   private void reserve(int more) {
+    if (size + more > bytes.length) {
+      makeRoom(more);
+    }
+  }
+
+  private void makeRoom(int more) {
+    if (size > 0 && size + more > pieceBytes) {
+      ofPieces.update(bytes, 0, size);
+      pieces.accept(toBytes());
+      size = 0;
+    }
     if (size + more > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
     }

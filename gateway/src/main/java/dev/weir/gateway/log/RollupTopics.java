@@ -1,20 +1,24 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.store.RollupArchive;
 import dev.weir.gateway.store.RollupLog;
 import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.SavedPeriod;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.store.StoreRoom;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.table.PageSpace;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +42,9 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
 
   /** Half of Kafka's default limit on a batch. */
   private static final int RECORD_BYTES = 512 << 10;
+
+  /** Any more of a part wait on the disk. */
+  private static final int RECORDS_IN_HEAP = 16;
 
   private static final int PARTS_PER_READER = 128;
   private static final int MOST_READERS = 3;
@@ -124,7 +131,8 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
   }
 
   @Override
-  public void read(List<SavedPart> wanted, BiConsumer<SavedPart, byte[]> found) {
+  public void read(
+      List<SavedPart> wanted, StoreRoom room, BiConsumer<SavedPart, List<ByteBuffer>> found) {
     List<List<SavedPart>> shares = new ArrayList<>();
     for (SavedPart.Tier tier : SavedPart.Tier.values()) {
       List<SavedPart> parts =
@@ -138,11 +146,12 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
       }
     }
     (wanted.size() > PARTS_PER_READER ? shares.parallelStream() : shares.stream())
-        .forEach(share -> readInOrder(share, found));
+        .forEach(share -> readInOrder(share, room, found));
   }
 
   /** Takes parts of one tier, by their offsets. Those that adjoin are read in one go. */
-  private void readInOrder(List<SavedPart> parts, BiConsumer<SavedPart, byte[]> found) {
+  private void readInOrder(
+      List<SavedPart> parts, StoreRoom room, BiConsumer<SavedPart, List<ByteBuffer>> found) {
     try (TopicReader reader = reader()) {
       if (!has(reader, parts.get(0).tier())) {
         return;
@@ -150,7 +159,7 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
       TopicPartition partition = partitionOf(parts.get(0).tier());
       long start = reader.start(partition);
       long end = reader.end(partition);
-      RecordSink sink = mending(new Assembler(parts, found)::take);
+      RecordSink sink = mending(new Assembler(parts, room, found)::take);
       for (int next = 0; next < parts.size(); ) {
         long from = parts.get(next).firstOffset();
         long to = from;
@@ -166,10 +175,13 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
   private static final class Assembler {
     private final Map<Long, SavedPart> byId = new HashMap<>();
     private final Map<Long, SavedPart> unkeyedByOffset = new HashMap<>();
-    private final Map<SavedPart, List<byte[]>> begun = new HashMap<>();
-    private final BiConsumer<SavedPart, byte[]> found;
+    private final Map<SavedPart, List<ByteBuffer>> begun = new HashMap<>();
+    private final StoreRoom room;
+    private final BiConsumer<SavedPart, List<ByteBuffer>> found;
 
-    Assembler(List<SavedPart> parts, BiConsumer<SavedPart, byte[]> found) {
+    Assembler(
+        List<SavedPart> parts, StoreRoom room, BiConsumer<SavedPart, List<ByteBuffer>> found) {
+      this.room = room;
       this.found = found;
       for (SavedPart part : parts) {
         if (part.id() == 0) {
@@ -188,25 +200,46 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
       if (part == null) {
         return;
       }
-      begun.computeIfAbsent(part, any -> new ArrayList<>()).add(record.value());
+      if (record.offset() == part.firstOffset()) {
+        begun.put(part, new ArrayList<>());
+      }
+      List<ByteBuffer> pieces = begun.get(part);
+      if (pieces == null || (long) pieces.size() * RECORD_BYTES > room.largestReadBytes()) {
+        begun.remove(part);
+        return;
+      }
+      PageSpace space =
+          pieces.size() < RECORDS_IN_HEAP
+              ? PageSpace.HEAP
+              : room.disk().forPagesOf(DiskCache.Lifetime.SECONDS);
+      pieces.add(space.keep(record.value()));
       if (record.offset() == part.lastOffset()) {
-        ByteBuffer whole =
-            ByteBuffer.allocate(begun.get(part).stream().mapToInt(each -> each.length).sum());
-        begun.remove(part).forEach(whole::put);
-        found.accept(part, whole.array());
+        found.accept(part, begun.remove(part));
       }
     }
   }
 
   @Override
-  public SavedPart write(SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, byte[] bytes) {
+  public SavedPart write(
+      SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, Consumer<WireWriter> content) {
     long id = ids.nextLong() | 1;
     byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
     List<Long> offsets = new ArrayList<>();
-    for (int from = 0; from < bytes.length; from += RECORD_BYTES) {
-      byte[] value = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + RECORD_BYTES));
-      offsets.add(append(partitionOf(tier), key, value));
-    }
+    var record = new ByteArrayOutputStream();
+    WireWriter.inPieces(
+        content,
+        RECORD_BYTES,
+        piece -> {
+          for (int from = 0, length; from < piece.length; from += length) {
+            if (record.size() == RECORD_BYTES) {
+              offsets.add(append(partitionOf(tier), key, record.toByteArray()));
+              record.reset();
+            }
+            length = Math.min(piece.length - from, RECORD_BYTES - record.size());
+            record.write(piece, from, length);
+          }
+        });
+    offsets.add(append(partitionOf(tier), key, record.toByteArray()));
     return new SavedPart(edition, tier, id, offsets.get(0), offsets.get(offsets.size() - 1));
   }
 

@@ -102,6 +102,7 @@ final class SnapshotTopic {
     PageSpace space = store.room().disk().forPagesOf(DiskCache.Lifetime.A_DAY);
     rollups.read(
         List.copyOf(snapshotIndex.parts().values()),
+        store.room(),
         (part, bytes) ->
             ShardQuarterHourSums.parse(bytes, store.versions()::rulesOfSaved, space)
                 .filter(ShardQuarterHourSums::hasAllCounts)
@@ -150,8 +151,7 @@ final class SnapshotTopic {
               .archive()
               .partFor(sums)
               .or(() -> draft)
-              .orElseGet(
-                  () -> rollups.write(SavedPart.Tier.DRAFTS, sums.edition(), sums.toBytes())));
+              .orElseGet(() -> rollups.write(SavedPart.Tier.DRAFTS, sums.edition(), sums::write)));
     }
     var written = new SnapshotIndex(origin, snapshot.results(), snapshot.recounts(), parts);
     rollups.append(

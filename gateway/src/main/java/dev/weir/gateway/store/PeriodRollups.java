@@ -5,6 +5,7 @@ import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.table.PageSpace;
 import dev.weir.gateway.totals.Certainty;
 import dev.weir.gateway.totals.TotalsRules;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -69,18 +70,17 @@ record PeriodRollups(List<Map<Certainty, Rollup>> shards) {
     return Rollup.sumOf(rules, Certainty.EXACT, all);
   }
 
-  static byte[] shardToBytes(Map<Certainty, Rollup> shard) {
-    WireWriter out = new WireWriter(ShardQuarterHourSums.roomFor(shard.values())).number(VERSION);
+  static void writeShard(Map<Certainty, Rollup> shard, WireWriter out) {
+    out.number(VERSION);
     for (Certainty certainty : Certainty.values()) {
       out.flag(shard.containsKey(certainty));
       Optional.ofNullable(shard.get(certainty)).ifPresent(rollup -> rollup.write(out));
     }
-    return out.seal();
   }
 
   static Optional<Map<Certainty, Rollup>> parseShard(
-      byte[] bytes, TotalsRules rules, PageSpace space) {
-    return WireReader.parse(
+      List<ByteBuffer> bytes, TotalsRules rules, PageSpace space) {
+    return WireReader.parsePieces(
         bytes, in -> in.number() == VERSION ? readShard(in, rules, space) : null);
   }
 

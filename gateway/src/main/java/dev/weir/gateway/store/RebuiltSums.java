@@ -45,13 +45,13 @@ final class RebuiltSums {
     if (awaited.isEmpty()
         || unmergedBytes > room.oldRowsBytes()
         || sums.unmergedTerms() > ResultStore.MOST_UNMERGED_TERMS) {
-      sums = sums.merged(room);
+      sums = sums.merged(room, room.largestRebuiltBytes());
       unmergedBytes = 0;
     }
     if (!sums.hasSums()) {
       throw new UnanswerableException(
           UnanswerableException.Why.TOO_LARGE,
-          "It has more groups than this gateway can save. Raise --history-mb on one gateway.");
+          "It has more groups than this gateway can save. Raise --disk-mb on one gateway.");
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
 import dev.weir.gateway.totals.Certainty;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -329,13 +330,14 @@ public final class RollupArchive {
 
   /** Each shard's part of those periods that are whole. The others are marked as gone. */
   private <T> Map<SavedPeriod, List<T>> readParts(
-      List<SavedPeriod> periods, BiFunction<SavedPeriod, byte[], Optional<T>> parser) {
+      List<SavedPeriod> periods, BiFunction<SavedPeriod, List<ByteBuffer>, Optional<T>> parser) {
     Map<SavedPart, SavedPeriod> owners = new HashMap<>();
     periods.forEach(period -> period.parts().forEach(part -> owners.put(part, period)));
     Map<SavedPart, T> parsed = new ConcurrentHashMap<>();
     if (!periods.isEmpty()) {
       log.read(
           List.copyOf(owners.keySet()),
+          store.room(),
           (part, bytes) ->
               parser.apply(owners.get(part), bytes).ifPresent(it -> parsed.put(part, it)));
     }
@@ -352,7 +354,7 @@ public final class RollupArchive {
     return whole;
   }
 
-  private Optional<ShardQuarterHourSums> parseQuarter(SavedPeriod quarter, byte[] bytes) {
+  private Optional<ShardQuarterHourSums> parseQuarter(SavedPeriod quarter, List<ByteBuffer> bytes) {
     return ShardQuarterHourSums.parse(bytes, store.versions()::rulesOfSaved, space())
         .filter(
             sums ->
@@ -365,7 +367,8 @@ public final class RollupArchive {
                     && sums.key().shard() < quarter.parts().size());
   }
 
-  private Optional<Map<Certainty, Rollup>> parseRollups(SavedPeriod period, byte[] bytes) {
+  private Optional<Map<Certainty, Rollup>> parseRollups(
+      SavedPeriod period, List<ByteBuffer> bytes) {
     return period.summary().isPresent()
         ? parseQuarter(period, bytes).map(ShardQuarterHourSums::rollupsInUse)
         : PeriodRollups.parseShard(bytes, store.versions().rulesOfSaved(period.query()), space());

@@ -113,7 +113,7 @@ public final class RollupWriter {
     List<SavedPart> parts = new ArrayList<>();
     for (ShardQuarterHourSums held : quarter.sums.shards()) {
       ShardQuarterHourSums sums = held.hasSums() ? held : RebuiltSums.of(held, store);
-      parts.add(log.write(SavedPart.Tier.QUARTERS, sums.edition(), sums.toBytes()));
+      parts.add(log.write(SavedPart.Tier.QUARTERS, sums.edition(), sums::write));
     }
     index(
         new SavedPeriod(
@@ -287,14 +287,20 @@ public final class RollupWriter {
     }
   }
 
-  /** Throws if it is too large to save. */
+  /** Throws if it is large, and far larger than any of its quarters. */
   private Map<Certainty, Rollup> sumOfShard(Day day, List<PeriodRollups> quarters, int shard) {
     PageSpace scratch = store.room().disk().forPagesOf(DiskCache.Lifetime.SECONDS);
     Map<Certainty, Rollup> sums = PeriodRollups.sumOfShard(day.rules, quarters, shard, scratch);
-    if (sums.values().stream().mapToLong(Rollup::bytes).sum() > store.room().largestRollupBytes()) {
+    long ofAQuarter =
+        quarters.stream().mapToLong(each -> bytesOf(each.shards().get(shard))).max().orElseThrow();
+    if (bytesOf(sums) > Math.max(store.room().largestRollupBytes(), 2 * ofAQuarter)) {
       throw TotalsMemory.tooLarge();
     }
     return sums;
+  }
+
+  private static long bytesOf(Map<Certainty, Rollup> shard) {
+    return shard.values().stream().mapToLong(Rollup::bytes).sum();
   }
 
   /**
@@ -321,7 +327,8 @@ public final class RollupWriter {
       var edition =
           new ShardQuarterHourSums.Edition(
               shard == 0 ? Math.toIntExact(progressOf(quarters)) : 0, 0, true);
-      parts.add(log.write(SavedPart.Tier.DAYS, edition, PeriodRollups.shardToBytes(sums)));
+      parts.add(
+          log.write(SavedPart.Tier.DAYS, edition, out -> PeriodRollups.writeShard(sums, out)));
     }
     index(new SavedPeriod(day.rules.key(), day.startMs, parts, Optional.empty(), 0));
   }

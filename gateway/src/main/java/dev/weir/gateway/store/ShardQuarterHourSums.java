@@ -10,8 +10,8 @@ import dev.weir.gateway.totals.Certainty;
 import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.gateway.totals.WindowEvents;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -115,8 +115,12 @@ public final class ShardQuarterHourSums {
     return rollups.values().stream().mapToInt(Rollup::unmergedTerms).sum();
   }
 
-  /** The same with its rollups merged, or without them if they have grown too large to save. */
+  /** The same with its rollups merged, or without them if they have grown too large to keep up. */
   ShardQuarterHourSums merged(StoreRoom room) {
+    return merged(room, room.largestRollupBytes());
+  }
+
+  ShardQuarterHourSums merged(StoreRoom room, long mostBytes) {
     boolean isFull =
         (entries.size() + 1) * totalling.schedule().slideMs() > QuarterHourSums.LENGTH_MS;
     PageSpace space =
@@ -124,7 +128,7 @@ public final class ShardQuarterHourSums {
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.replaceAll((certainty, rollup) -> rollup.merged(space));
     var merged = new ShardQuarterHourSums(totalling, key, entries, sums);
-    return merged.bytes() > room.largestRollupBytes() ? withoutSums() : merged;
+    return merged.bytes() > mostBytes ? withoutSums() : merged;
   }
 
   ShardQuarterHourSums withoutSums() {
@@ -236,11 +240,6 @@ public final class ShardQuarterHourSums {
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 
-  /** Enough bytes to write some rollups and a usual index, so that no large array is doubled. */
-  static int roomFor(Collection<Rollup> rollups) {
-    return Math.toIntExact(rollups.stream().mapToLong(Rollup::bytes).sum() * 65 / 64);
-  }
-
   long bytes() {
     long entryBytes =
         entries.stream()
@@ -254,12 +253,13 @@ public final class ShardQuarterHourSums {
   }
 
   public byte[] toBytes() {
-    WireWriter out =
-        new WireWriter(roomFor(rollups.values()))
-            .number(VERSION)
-            .text(key.query)
-            .number(key.shard)
-            .number(key.periodMs);
+    WireWriter out = new WireWriter();
+    write(out);
+    return out.seal();
+  }
+
+  public void write(WireWriter out) {
+    out.number(VERSION).text(key.query).number(key.shard).number(key.periodMs);
     out.number(entries.size());
     entries.forEach(entry -> entry.write(out));
     out.flag(hasSums());
@@ -273,7 +273,6 @@ public final class ShardQuarterHourSums {
     if (entries.stream().anyMatch(entry -> entry.events().hasOwners())) {
       entries.forEach(entry -> entry.events().writeOwners(out));
     }
-    return out.seal();
   }
 
   /**
@@ -283,7 +282,13 @@ public final class ShardQuarterHourSums {
    */
   public static Optional<ShardQuarterHourSums> parse(
       byte[] bytes, Function<String, TotalsRules> rules, PageSpace space) {
-    return WireReader.parse(bytes, in -> read(in, rules, space));
+    return parse(List.of(ByteBuffer.wrap(bytes)), rules, space);
+  }
+
+  /** The same for bytes in pieces. */
+  public static Optional<ShardQuarterHourSums> parse(
+      List<ByteBuffer> pieces, Function<String, TotalsRules> rules, PageSpace space) {
+    return WireReader.parsePieces(pieces, in -> read(in, rules, space));
   }
 
   private static ShardQuarterHourSums read(

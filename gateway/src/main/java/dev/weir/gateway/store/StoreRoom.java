@@ -44,8 +44,18 @@ public record StoreRoom(long heapBytes, DiskCache disk) {
     return dayBytes() - Math.max(0, Math.min(runsBytes, fullRunBytes()) - mergedRunsBytes());
   }
 
-  /** One shard's rollups of a period pass through the heap whole when they are saved or read. */
+  /** A shard's larger sums are not merged with each window, but once, after their quarter. */
   long largestRollupBytes() {
     return Math.max(LEAST_ROLLUP_BYTES, heapBytes / 2);
+  }
+
+  /** The limit for those. */
+  long largestRebuiltBytes() {
+    return Math.max(LEAST_ROLLUP_BYTES, dayBytes() / 2);
+  }
+
+  /** A larger rollup, which a gateway with more room saved, is as good as gone for this one. */
+  public long largestReadBytes() {
+    return Math.max(dayBytes(), Runtime.getRuntime().maxMemory() / 4);
   }
 }

@@ -16,6 +16,8 @@ public final class ColumnarTable {
 
   public static final ColumnarTable EMPTY = new ColumnarTable(List.of(), 0);
 
+  private static final long MOST_REPACKED_BYTES = 96 << 20;
+
   private final Page[] pages;
 
   /** The first row of each page. Null if all but the last have {@link Page#ROWS}, as is usual. */
@@ -111,9 +113,9 @@ public final class ColumnarTable {
     return low;
   }
 
-  /** All pages but the last are written full, since older builds read no others. */
+  /** Older builds read only full pages, so a table that the heap can hold is written in those. */
   public void write(WireWriter out) {
-    Page[] full = firstRows == null ? pages : inFullPages().pages;
+    Page[] full = firstRows == null || bytes > MOST_REPACKED_BYTES ? pages : inFullPages().pages;
     out.list(List.of(full), (page, to) -> to.bytes(page.toBytes()));
   }
 
@@ -132,9 +134,6 @@ public final class ColumnarTable {
   /** Throws if it is not a table of this shape. */
   public static ColumnarTable read(WireReader in, int fields, int width, PageSpace space) {
     List<Page> pages = in.list(from -> new Page(space.keep(from.bytes()), width).checked());
-    if (hasShortPage(pages)) {
-      throw new IllegalArgumentException("A page is short");
-    }
     return new ColumnarTable(pages, fields);
   }
 }

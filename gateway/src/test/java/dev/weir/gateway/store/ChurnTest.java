@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -90,6 +91,22 @@ class ChurnTest {
     rollups.save(store);
 
     assertThat(rollups.bytesRead()).isBetween(1L, 2 * store.room().largestRollupBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-59, a large day whose ids never come back has no rollup of its own",
+      withExceptions = AssertionError.class)
+  void aDayWhoseIdsNeverComeBackOutlivesItsQuarters() {
+    while (windows <= DAY) {
+      publishQuarter(nth -> nth);
+    }
+    rollups.save(store);
+    rollups.expire(SavedPart.Tier.QUARTERS);
+    startGateway();
+
+    assertThatCode(() -> SimulatedGateway.bill(store, MIDNIGHT, MIDNIGHT + DAY * WINDOW))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -91,9 +91,13 @@ final class SimulatedGateway {
 
   /** What a bill takes from the rollups, which must be all of its range. */
   double bill(int from, int to) {
-    var query = JOB.queries().get(0);
+    return bill(store, timeOf(from), timeOf(to));
+  }
+
+  static double bill(ResultStore store, long fromMs, long toMs) {
+    var query = store.job().queries().get(0);
     var spend = List.of(query.measures().get(0).numerator());
-    var range = new ExactSums.Stretch(timeOf(from), timeOf(to));
+    var range = new ExactSums.Stretch(fromMs, toMs);
     ExactSums sums = OldData.readFor(() -> new ExactSums(store, query, spend, range));
     while (OldData.readFor(sums::addMore)) {}
     double[] total = {0};

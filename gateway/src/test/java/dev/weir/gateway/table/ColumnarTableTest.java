@@ -30,7 +30,7 @@ class ColumnarTableTest {
   private final Random random = new Random(1);
 
   @Test
-  void veryLongNamesAreSortedInSmallPagesAndStoredInFullOnes() {
+  void veryLongNamesAreSortedInSmallPagesAndStored() {
     int rows = 1001;
     IntFunction<byte[]> name =
         row -> SortableName.spell("%05d".formatted(row) + "x".repeat(80_000));
