@@ -28,6 +28,8 @@ record ExactOrIntervalNumber(
       new ExactOrIntervalNumber(
           null, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, true);
 
+  private static final long MILLION = 1_000_000;
+
   /** Doubles hold every whole number of up to so many bits. */
   private static final int EXACT_BITS = 53;
 
@@ -120,16 +122,38 @@ record ExactOrIntervalNumber(
     if (isNull() || factor.equals(RationalFactor.ONE)) {
       return this;
     }
+
     if (exact != null) {
-      return of(exact.multiply(new BigFraction(factor.numerator(), factor.denominator())));
+      return of(
+          (isShortDecimal(low) && exact.equals(new BigFraction(low)) ? shortDecimal(low) : exact)
+              .multiply(fractionOf(factor)));
     }
-    DoubleUnaryOperator scale = x -> Math.copySign(factor.apply(Math.abs(x), 1), x);
+    DoubleUnaryOperator scale =
+        x ->
+            isShortDecimal(x)
+                ? shortDecimal(x).multiply(fractionOf(factor)).doubleValue()
+                : Math.copySign(factor.apply(Math.abs(x), 1), x);
     return new ExactOrIntervalNumber(
         null,
         scale.applyAsDouble(estimate),
         scale.applyAsDouble(low),
         scale.applyAsDouble(high),
         mayBeNull);
+  }
+
+  /** An interpolated percentile is one. Scaling its double would round it a second time. */
+  private static boolean isShortDecimal(double value) {
+    return value != Math.rint(value)
+        && Math.abs(value) < 1e8
+        && Math.rint(value * MILLION) / MILLION == value;
+  }
+
+  private static BigFraction shortDecimal(double value) {
+    return new BigFraction(Math.round(value * MILLION), MILLION);
+  }
+
+  private static BigFraction fractionOf(RationalFactor factor) {
+    return new BigFraction(factor.numerator(), factor.denominator());
   }
 
   /** Its reciprocal, which is null for 0. */

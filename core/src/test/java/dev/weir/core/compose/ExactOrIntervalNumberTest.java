@@ -3,7 +3,9 @@ package dev.weir.core.compose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.RationalFactor;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -70,5 +72,21 @@ class ExactOrIntervalNumberTest {
     ExactOrIntervalNumber estimate = ExactOrIntervalNumber.of(new Bound(4.8, 4.6, 4.9), false);
 
     assertThat(estimate.round(0, RoundingMode.HALF_UP).toBound().isExact()).isFalse();
+  }
+
+  @Test
+  void anInterpolatedPercentileOfADecimalIsRoundedOnlyOnce() {
+    for (int hundredths = 1; hundredths < 5000; hundredths++) {
+      double cents = hundredths / 100.0;
+      double truth = BigDecimal.valueOf(hundredths, 4).doubleValue();
+      for (Bound bound : List.of(Bound.exact(cents), new Bound(cents, cents, cents + 1))) {
+        assertThat(
+                ExactOrIntervalNumber.of(bound, false)
+                    .times(new RationalFactor(BigInteger.ONE, BigInteger.valueOf(100)))
+                    .toBound()
+                    .low())
+            .isEqualTo(truth);
+      }
+    }
   }
 }

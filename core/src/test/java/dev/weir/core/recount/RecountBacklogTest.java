@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecountBacklogTest {
 
@@ -154,5 +155,14 @@ class RecountBacklogTest {
 
   private void restart() {
     backlog = RecountBacklog.parse(w -> JOB, 2, "recounts", backlog.toBytes()).orElseThrow();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-9, a late schema is forgotten behind 16 lower unknown ids",
+      withExceptions = AssertionError.class)
+  void aLateSchemaIsAwaitedAmongAnyNumberOfJunkIds() {
+    assertThat(SchemaMiss.of(0, IntStream.rangeClosed(1, 17).boxed().toList()))
+        .contains(new SchemaMiss(0, 17));
   }
 }

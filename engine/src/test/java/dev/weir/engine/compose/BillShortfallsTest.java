@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bill counts the events that it leaves out, and is refused if they are too many. */
 class BillShortfallsTest {
@@ -193,5 +194,27 @@ class BillShortfallsTest {
     assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
     assertThatThrownBy(() -> bill.requireWithin(0.0009, List.of()))
         .hasMessageContaining("--accept invalid_input.");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-15, a bill applies HAVING to the estimate of a sketch",
+      withExceptions = AssertionError.class)
+  void aBillListsTheGroupsWhoseTruePercentilePassesHaving() {
+    String sql =
+        "SELECT shop, COUNT(*) FROM orders GROUP BY shop, TUMBLE(INTERVAL '2' SECOND) HAVING PERCENTILE(profit, 0.5) = 50500";
+    OrderStream stream = new OrderStream(sql, true, 1, 5000, 1);
+    stream.rewrite =
+        any ->
+            "s {\"shop\":\"s\",\"profit\":%d}"
+                .formatted(50_500 + (stream.orders.size() % 5 - 2) * stream.orders.size());
+    stream.run(1, pane -> OrderStream.Reading.EXACT);
+
+    assertThat(
+            stream
+                .recount(OrderStream.FIRST_PANE_MS, OrderStream.FIRST_PANE_MS + 2000)
+                .get(0)
+                .rows())
+        .hasSize(1);
   }
 }
