@@ -59,7 +59,7 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   private static boolean isSigned(QueryResultHistory from, QueryResultHistory to, int slot) {
-    SlotSource source = SlotSource.best(from, to, slot);
+    SlotSource source = sourceOf(from, to, slot);
     return source.isSame() && from.rules().isSigned(source.slot());
   }
 
@@ -67,7 +67,7 @@ final class OtherVersionContribution implements ShardContribution {
   static UnaryOperator<ShardContribution> converter(
       QueryResultHistory from, QueryResultHistory to, TotalsRules total) {
     List<SlotSource> sources =
-        IntStream.range(0, to.rules().slots()).mapToObj(s -> SlotSource.best(from, to, s)).toList();
+        IntStream.range(0, to.rules().slots()).mapToObj(s -> sourceOf(from, to, s)).toList();
     int[] same = sameSlots(sources);
     if (from.isMisread()) {
       return piece -> new OtherVersionContribution(piece, from.rules(), total, sources, false);
@@ -87,6 +87,12 @@ final class OtherVersionContribution implements ShardContribution {
             isSureEnough || piece.certainty() == Certainty.EXACT);
   }
 
+  private static SlotSource sourceOf(QueryResultHistory from, QueryResultHistory to, int slot) {
+    return from.isMisread()
+        ? SlotSource.ofMisread(from, to, slot)
+        : SlotSource.best(from, to, slot);
+  }
+
   private static int[] sameSlots(List<SlotSource> sources) {
     return sources.stream().mapToInt(source -> source.isSame() ? source.slot() : -1).toArray();
   }
@@ -100,7 +106,7 @@ final class OtherVersionContribution implements ShardContribution {
       SlotSource source = sources.get(slot);
       if (source.isSame()) {
         addMeasure(sums, slot, ownSums);
-        peaks[slot] = Math.max(peaks[slot], ownPeaks[source.slot()]);
+        peaks[slot] = Math.max(peaks[slot], source.multiple() * ownPeaks[source.slot()]);
       } else if (source.exists()) {
         double most = own.sum(ownSums, source.slot()).orZero().high();
         BoundAccumulator.addCeiling(sums, slot, source.multiple() * most);
@@ -113,13 +119,14 @@ final class OtherVersionContribution implements ShardContribution {
 
   private void addMeasure(double[] sums, int slot, double[] ownSums) {
     int source = sources.get(slot).slot();
+    double multiple = sources.get(slot).multiple();
     ServedBound stated = own.sum(ownSums, source);
     Bound term =
         isSureEnough || stated.isNull()
             ? stated.inCore()
-            : new Bound(stated.estimate(), 0, stated.high());
-    if (isMisread() && own.isSigned(source)) {
-      double estimate = stated.orZero().estimate();
+            : new Bound(multiple * stated.estimate(), 0, multiple * stated.high());
+    if (isMisread() && total.isSigned(slot)) {
+      double estimate = multiple * stated.orZero().estimate();
       BoundAccumulator.addSigned(
           sums, slot, new Bound(estimate, Bound.NO_LOW, Double.POSITIVE_INFINITY));
     } else if (total.isSigned(slot)) {
@@ -177,7 +184,9 @@ final class OtherVersionContribution implements ShardContribution {
 
   @Override
   public double estimate(int row, int slot) {
-    return sources.get(slot).isSame() ? piece.estimate(row, sources.get(slot).slot()) : 0;
+    return sources.get(slot).isSame()
+        ? sources.get(slot).multiple() * piece.estimate(row, sources.get(slot).slot())
+        : 0;
   }
 
   @Override

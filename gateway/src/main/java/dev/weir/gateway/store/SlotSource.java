@@ -51,6 +51,28 @@ record SlotSource(int slot, boolean isSame, double multiple) {
     return known.field().isEmpty() ? new SlotSource(source, false, to.rules().cap(slot)) : NONE;
   }
 
+  /**
+   * The same for a version that was misread. Its sum of the same name may be in other units, and is
+   * all that there is to estimate by. It counts as the same, once it is multiplied.
+   */
+  static SlotSource ofMisread(QueryResultHistory from, QueryResultHistory to, int slot) {
+    SlotSource best = best(from, to, slot);
+    Measure ours = to.rules().measure(slot);
+    return IntStream.range(0, from.rules().slots())
+        .filter(source -> !best.isSame && isNamesake(from.rules().measure(source), ours))
+        .mapToObj(
+            source ->
+                new SlotSource(source, true, from.rules().measure(source).scale() / ours.scale()))
+        .findAny()
+        .orElse(best);
+  }
+
+  private static boolean isNamesake(Measure theirs, Measure ours) {
+    return theirs.name().equals(ours.name())
+        && !theirs.numerator().isSketch()
+        && !ours.numerator().isSketch();
+  }
+
   boolean exists() {
     return slot >= 0;
   }

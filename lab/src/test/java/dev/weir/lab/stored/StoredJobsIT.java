@@ -88,6 +88,16 @@ class StoredJobsIT {
       job.startKafka();
       job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
 
+      // Nobody has asked for the format to be raised.
+      JobManifest raised =
+          await()
+              .atMost(StoredJob.PATIENCE)
+              .until(
+                  () ->
+                      JobManifest.read(job.kafka().settings(), new TopicNames("weir"))
+                          .orElseThrow(),
+                  latest -> latest.format() == JobManifest.FORMAT);
+      await().atMost(StoredJob.PATIENCE).until(() -> job.nowMs() > raised.firstWindowMs());
       Answer sound = job.answer("sound", then.fromMs(), then.toMs());
       JsonNode totals = job.totals("rounded", then.fromMs(), then.toMs());
       Object[] range = {"--query=rounded", "--from", then.fromMs(), "--to", then.toMs()};
@@ -110,15 +120,6 @@ class StoredJobsIT {
                   "bill", Stream.concat(Stream.of(range), Stream.of("--accept=misread")).toArray()))
           .isEqualTo(then.queries().get("rounded").bill());
 
-      // Nobody has asked for the format to be raised.
-      JobManifest raised =
-          await()
-              .atMost(StoredJob.PATIENCE)
-              .until(
-                  () ->
-                      JobManifest.read(job.kafka().settings(), new TopicNames("weir"))
-                          .orElseThrow(),
-                  latest -> latest.format() == JobManifest.FORMAT);
       long fromMs = Math.max(raised.firstWindowMs(), job.nextBoundaryMs());
       await().atMost(StoredJob.PATIENCE).until(() -> job.nowMs() > fromMs + 2000);
       job.send(NEW_EVENTS);
