@@ -187,10 +187,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
 - [`weir accept` failed once a source's topic was deleted (OPERATOR-10)](bug-accept-deleted-source.md)
+- [J-35: added partitions went unread during a split](bug-added-partitions-unread-in-a-split.md)
+- [Admin lookups believed one broker](bug-admin-believes-one-broker.md)
 - [A composed breakdown put other campaigns' amounts into a row's `high`](bug-amounts-in-composed-bounds.md)
 - [`AND` did not guard a division](bug-and-does-not-guard.md)
 - [Another job's partials](bug-another-jobs-partials.md)
 - [`weir apply` refused the file that its job already had](bug-apply-own-file.md)
+- [weir apply may not finish under faults with very short panes (APPLY-1)](bug-apply-with-short-panes.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
 - [An Avro schema with a hyphen in its namespace could not be read](bug-avro-names.md)
 - [A backlog outran the rollups (ROLLUPS-2)](bug-backlog-outran-rollups.md)
@@ -198,14 +201,17 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
 - [One batch of long names cost a window its recount (STRESS-8)](bug-batch-of-long-names.md)
+- [SAMPLING-3: percentiles missed when slow requests came in one batch](bug-batch-of-slow-requests.md)
 - [A window whose input was deleted had a high of 31 for 100 events (CUT-2)](bug-believed-cut-over-deletion.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
 - [Debezium's Avro delete of row 25 blanked row 2 (TABLES-13)](bug-binary-delete-hits-another-row.md)
 - [Debezium's `__deleted` was ignored in Avro (TABLES-3)](bug-binary-deleted-flag.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
 - [A breakdown with many values had no recount (STRESS-5)](bug-breakdown-too-large.md)
+- [SAMPLING-4: a campaign's total missed when its burst was skipped](bug-burst-without-a-row.md)
 - [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
 - [Totals ran across a field's move to another header (VALUES-11)](bug-changed-header.md)
+- [Prometheus' total was clipped by a change of the job, with no sign (ROLLUPS-7)](bug-clipped-gauges.md)
 - [One broker's clock was ahead for a moment](bug-clock-ahead.md)
 - [A node ended itself when its clock jumped](bug-clock-jump-ends-node.md)
 - [A full temporary folder ended a node at its first zstd batch (STRESS-7)](bug-codec-needs-disk.md)
@@ -271,15 +277,18 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [One branch's field voided another source's events (VALUES-8, TABLES-19)](bug-field-of-another-branch.md)
 - [A topic's first abort was counted as events if it was all skipped (KNOWN-22)](bug-first-abort.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
+- [A node went by its own clock if no broker stamped in 3 s](bug-first-clock-reading.md)
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
 - [A float's value depended on the JDK (VALUES-12)](bug-float-by-java.md)
 - [Recounting a flood of names ended a small node, and ignored `--cpus`](bug-flood-ends-a-small-node.md)
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
+- [Totals, bills and queries disagreed about what is whole](bug-four-tolerances.md)
 - [A gateway lost a result that was damaged on one replica](bug-gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
 - [A gateway that outlived its job barred the next one (OPERATOR-13)](bug-gateway-outlived-its-job.md)
+- [The gateway judged transactions by a weaker rule than Kafka's](bug-gateway-transaction-rule.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
 - [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
 - [One gzip batch of 160 kB ended a node](bug-gzip-members.md)
@@ -292,6 +301,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [An idle partition whose events had expired cost an outage its recounts (FAILOVER-5)](bug-idle-expired-partition.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
 - [Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal](bug-integer-overflow.md)
+- [In event time, totals overlooked invalid events beside a range](bug-invalid-beside-a-window.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
 - [A job wrote into a topic that it read (OPERATOR-4)](bug-job-wrote-into-its-input.md)
@@ -310,20 +320,25 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
 - [`weir recount` said that a whole source had lost input (OPERATOR-11)](bug-light-source-recount.md)
+- [SAMPLING-1: a sampled `weir query` left out a light topic](bug-light-topic-left-out.md)
 - [Two things about the input that Weir cannot know in time](bug-limits-of-watching.md)
 - [One long event could end a node (QUERY-22)](bug-long-event-ends-node.md)
 - [A long hopping window held only a few hundred groups (COMPOSE-13)](bug-long-hop.md)
 - [Very long names ended every gateway (STRESS-4)](bug-long-names-ended-gateways.md)
 - [Runs of strays that outnumber their group were missed (BOUNDS-11)](bug-long-runs-of-strays.md)
+- [A token for a year was accepted on its last day (J-51)](bug-long-token-on-its-last-day.md)
 - [FAILOVER-6: a deposed leader was believed about a loss](bug-loss-by-deposed-leader.md)
+- [A node that ran through a restore left time that could never be billed (OPERATOR-5)](bug-losses-after-restore.md)
 - [Raising the format cost SUM(cost / 100.0) its totals and bills (MEANING-2)](bug-lossless-quotient-raised.md)
 - [Today's rows were applied to the past after two topics were lost (OPERATOR-9)](bug-lost-copy-mark.md)
 - [By arrival, a stop that lost both the cuts and the input was billed as zero](bug-lost-cuts-and-input.md)
 - [By arrival, lost cuts were made afresh, and bills changed](bug-lost-cuts.md)
 - [A damaged or deleted doubt no longer stopped a bill](bug-lost-findings.md)
 - [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
+- [Rollups that Kafka lost were not made again](bug-lost-rollups-not-made-again.md)
 - [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
 - [Totals and bills ran across a change of a join, a zone, a unit or a null_if (MEANING-1)](bug-meaning-of-readings.md)
+- [The dashboard said more than the API did](bug-misleading-dashboard.md)
 - [Totals and bills believed results whose SQL had been misread (STORED-1, STORED-2)](bug-misread-results.md)
 - [`weir status` said nothing of a misspelt zone (J-69)](bug-misspelt-zone.md)
 - [A bill hung for ever after the schema registry moved](bug-moved-registry.md)
@@ -356,6 +371,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The panes of many shards outgrew the composer (STRESS-2)](bug-panes-outgrow-composer.md)
 - [A partition that was added before a new source began cost windows their recounts (TABLES-17)](bug-partition-before-new-source.md)
 - [A paused job's last quarter was never saved (ROLLUPS-1)](bug-paused-jobs-last-quarter.md)
+- [A composed window's percentile of a decimal missed by its last digit](bug-percentile-scaled-twice.md)
 - [No rescue plan reached any node while brokers were split](bug-plans-stay-with-deposed-leader.md)
 - [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
@@ -364,6 +380,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
+- [`weir query --within` did not end while the registry was down (CONNECTORS-1)](bug-query-waits-for-registry.md)
 - [A quotient inside CASE or COALESCE was rounded in each event (UNIONS-2)](bug-quotient-in-choice.md)
 - [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
 - [Events too rare for a sample to show (BOUNDS-1, BOUNDS-8, KNOWN-9, KNOWN-22)](bug-rare-events.md)
@@ -378,11 +395,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Rollups pointed into a recounts topic that was deleted (ROLLUPS-9)](bug-recounts-topic-made-again.md)
 - [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
+- [A release lacked the `./weir` that its manual runs](bug-release-lacks-launcher.md)
 - [REGEXP_REPLACE split a character after an empty match (VALUES-20)](bug-replace-splits-emoji.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
 - [Replay held every decision](bug-replay-memory.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [Replay ended at a window whose rows were gone (TABLES-20)](bug-replay-without-rows.md)
+- [J-10: replicas that were cut off together vouched for each other](bug-replicas-cut-off-together.md)
 - [Another spelling of an expression cut an unchanged query's totals](bug-respelt-expression.md)
 - [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
 - [A displaced row won again in the next chapter (TABLES-15)](bug-restated-row-wins.md)
@@ -390,13 +409,16 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
 - [After a restore from a backup, the time since the backup was an exact zero](bug-restore-passes-for-quiet.md)
 - [Cuts restored from an earlier build's decisions got whole windows refused](bug-restored-cuts-of-earlier-build.md)
+- [Results expired unsaved, with no warning (J-59)](bug-results-expired-unannounced.md)
 - [Each closed connection made writers read the results again](bug-results-read-again.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
 - [A row that was written again lost to the one that had displaced it (TABLES-14)](bug-rewritten-row-loses.md)
+- [A large rollup was never saved (J-59)](bug-rollup-too-large-to-save.md)
 - [Overloaded readers lent each other the end of a window (P25)](bug-room-at-a-close.md)
 - [`weir check` overstated the room for groups (STRESS-9)](bug-room-of-a-window.md)
 - [`ROUND` wrapped round near 2⁶³](bug-round-wraps.md)
 - [A rounded decimal became `13.00` as text, and not `13`](bug-rounded-decimal-as-text.md)
+- [SAMPLING-5: rows that were chosen for being large missed their bounds](bug-rows-chosen-by-luck.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
 - [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
@@ -416,12 +438,15 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Under `--exact`, a run of gaps held results up for minutes (EXACT-1, J-36)](bug-slow-rereads.md)
 - [Very small nodes left input unread where they should have skipped (AUDIT-11)](bug-small-nodes-never-skipped.md)
 - [A source that was made again with fewer partitions ended every node (TABLES-2)](bug-smaller-source-ends-nodes.md)
+- [An older snapshot hid a rollup](bug-snapshot-hid-a-rollup.md)
+- [A source that was added while no node ran was cut with no doubt](bug-source-added-while-stopped.md)
 - [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
 - [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
 - [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
 - [Events stamped inside a final window](bug-stragglers.md)
+- [A gateway refused its own stream ids after shards were raised](bug-stream-ids-after-more-shards.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
 - [TIMESTAMPDIFF in milliseconds counted whole seconds (VALUES-18)](bug-subsecond-difference.md)
@@ -439,14 +464,17 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
+- [Another program's topic could still pass for the job's (J-5)](bug-topics-taken-by-name.md)
 - [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
 - [A power cut in a version's last commit stopped the shard for good](bug-torn-last-commit.md)
+- [A total lost its past when a field's limits changed (ROLLUPS-8)](bug-totals-across-a-change-of-sign.md)
 - [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](bug-trailing-under-quota.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
 - [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](bug-try-cast-refused.md)
 - [Two expressions that differed in the type of a `TRY_CAST` were taken for one](bug-try-casts-taken-for-one.md)
 - [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
 - [Totals took numbers and times in groups for text](bug-typed-group-values.md)
+- [A total with no rows hid an uncertain cut](bug-uncertain-cut-without-rows.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - [One unfit source kept every node from starting (TABLES-18)](bug-unfit-source-stops-start.md)
 - [`WHERE` did not guard an expression in a lookup's `ON`](bug-unguarded-lookup-key.md)
@@ -477,6 +505,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A job with a very long CASE again no longer ran after an upgrade](bug-widening-outgrows-a-method.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
+- [`last=yesterday` was always stale (ROLLUPS-10)](bug-yesterday-stale.md)
 - [A trial of `weir query`, `weir remove` and the dashboard](trial-of-query-and-remove.md)
 - [A trial of sketches, the reader by columns, compacted tables and zones](trial-of-sketches-and-reader.md)
 
