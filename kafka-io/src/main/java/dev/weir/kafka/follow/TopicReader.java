@@ -6,6 +6,7 @@ import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.SuccessorProbe;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class TopicReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicReader.class);
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(30);
   private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration POLL_WHILE_PROVING = Duration.ofMillis(5);
 
   private final KafkaSettings kafka;
   private final Consumer<byte[], byte[]> consumer;
@@ -50,6 +52,8 @@ public final class TopicReader implements AutoCloseable {
 
   /** For each partition that it steps through, the offset after the last record handed over. */
   private final Map<TopicPartition, Long> handedTo = new HashMap<>();
+
+  private final Map<TopicPartition, Long> provenEnds = new HashMap<>();
 
   /** Empty on a consumer that is not Kafka's own. */
   private final Optional<SuccessorProbe> successors;
@@ -117,7 +121,9 @@ public final class TopicReader implements AutoCloseable {
   }
 
   public Map<TopicPartition, Long> ends(List<TopicPartition> partitions) {
-    return fromProvenLeaders(partitions, () -> consumer.endOffsets(partitions, patience));
+    var ends = fromProvenLeaders(partitions, () -> consumer.endOffsets(partitions, patience));
+    provenEnds.putAll(ends);
+    return ends;
   }
 
   /**
@@ -215,8 +221,14 @@ public final class TopicReader implements AutoCloseable {
     consumer.assign(partitions);
   }
 
-  /** Adds a partition to its steps, or moves in one. */
+  /**
+   * Adds a partition to its steps, or moves in one. A deposed leader would say that it lacks the
+   * offset, and the consumer would go back to the start. So the leader is proven first.
+   */
   public void readFrom(TopicPartition partition, long offset) {
+    if (offset > provenEnds.getOrDefault(partition, 0L)) {
+      successors.ifPresent(probe -> probe.doubt(partition));
+    }
     if (handedTo.put(partition, offset) == null) {
       consumer.assign(handedTo.keySet());
     }
@@ -260,7 +272,7 @@ public final class TopicReader implements AutoCloseable {
     successors.ifPresent(probe -> probe.check(handedTo.keySet()));
     Iterable<ConsumerRecord<byte[], byte[]>> records;
     try {
-      records = consumer.poll(wait);
+      records = pollProvenLeaders(wait);
     } catch (KafkaException e) {
       records = atDamage.apply(blamedBy(e));
     }
@@ -271,6 +283,21 @@ public final class TopicReader implements AutoCloseable {
       each.accept(record);
     }
     return bytes;
+  }
+
+  private Iterable<ConsumerRecord<byte[], byte[]>> pollProvenLeaders(Duration wait) {
+    Set<TopicPartition> unproven =
+        successors.map(probe -> probe.unproven(handedTo.keySet())).orElse(Set.of());
+    if (unproven.isEmpty()) {
+      return consumer.poll(wait);
+    }
+    unproven.removeAll(consumer.paused());
+    consumer.pause(unproven);
+    try {
+      return consumer.poll(Collections.min(List.of(wait, POLL_WHILE_PROVING)));
+    } finally {
+      consumer.resume(unproven);
+    }
   }
 
   /** Steps until it has passed all before an offset. The sink may get later records too. */

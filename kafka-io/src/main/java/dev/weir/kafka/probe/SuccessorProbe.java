@@ -7,9 +7,13 @@ import dev.weir.kafka.log.TopicLeaders;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.Metadata;
@@ -37,6 +41,11 @@ public final class SuccessorProbe implements AutoCloseable {
 
   /** Those that owe an answer. They are not asked again, so nothing piles up at a frozen one. */
   private final Set<Node> asking = ConcurrentHashMap.newKeySet();
+
+  /** Partitions that must not be fetched yet, and the proofs that are asked for, by topic. */
+  private final Set<TopicPartition> doubted = new HashSet<>();
+
+  private final Map<String, CompletableFuture<TopicLeaders>> proofs = new HashMap<>();
 
   private ProbeClient client;
   private TopicLeadersProbe quorum;
@@ -96,10 +105,40 @@ public final class SuccessorProbe implements AutoCloseable {
     if (isOnlyBroker()) {
       return Optional.empty();
     }
-    quorum = quorum == null ? new TopicLeadersProbe(kafka) : quorum;
-    TopicLeaders proven = KafkaFutures.await(quorum.ask(topic, patience));
+    TopicLeaders proven = KafkaFutures.await(quorum().ask(topic, patience));
     proven.teach(believed);
     return Optional.of(proven);
+  }
+
+  private TopicLeadersProbe quorum() {
+    quorum = quorum == null ? new TopicLeadersProbe(kafka) : quorum;
+    return quorum;
+  }
+
+  /** Makes a partition {@link #unproven} until a proof that is asked for after this call. */
+  public void doubt(TopicPartition partition) {
+    doubted.add(partition);
+    proofs.remove(partition.topic());
+  }
+
+  /** Those of some partitions whose leaders are still in doubt. It asks, and does not wait. */
+  public Set<TopicPartition> unproven(Set<TopicPartition> partitions) {
+    doubted.retainAll(isOnlyBroker() ? Set.of() : partitions);
+    for (TopicPartition each : List.copyOf(doubted)) {
+      if (doubted.contains(each) && knowsLeadersOf(List.of(each))) {
+        settle(each.topic());
+      }
+    }
+    return new HashSet<>(doubted);
+  }
+
+  private void settle(String topic) {
+    var proof =
+        proofs.computeIfAbsent(topic, any -> quorum().ask(topic, TopicLeadersProbe.USUAL_PATIENCE));
+    if (proof.isDone() && proofs.remove(topic, proof) && !proof.isCompletedExceptionally()) {
+      proof.join().teach(believed);
+      doubted.removeIf(each -> each.topic().equals(topic));
+    }
   }
 
   /** Whether the consumer has been told of a cluster of one broker. */

@@ -52,6 +52,20 @@ class SplitBrokerTest extends ThreeStubBrokers {
   }
 
   @Test
+  void aReaderDoesNotGoBackToTheStartOnADeposedLeadersWord() {
+    othersElectASuccessor();
+    brokers.get(1).fetchError = Errors.TOPIC_AUTHORIZATION_FAILED;
+    try (var reader = new TopicReader(kafka)) {
+      assertThatThrownBy(
+              () ->
+                  reader.readRange(
+                      new TopicPartition(TOPIC, 0), 11, 12, RecordSink.of(record -> {})))
+          .as("it asks the successor")
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
   void aReaderCountsAPartitionThatOneBrokerHasNotHeardOf() {
     try (var reader = new TopicReader(kafka)) {
       reader.end(new TopicPartition(TOPIC, 0));

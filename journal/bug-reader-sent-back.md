@@ -1,0 +1,11 @@
+# A deposed leader sent a reader back to the start
+
+`lab/promises/check split-arrival` found it. Two of six bills during splits were refused: "lost records while being read".
+
+**Cause.** A new consumer fetched a proven range from a deposed leader, which lacked the offset. Kafka's consumer then starts again from the log's first record.
+
+**Fix.** `TopicReader` fetches from an offset beyond any end that it has proven only once a quorum has named the leader. Its other partitions do not wait.
+
+**Cost.** One more round trip before such a read, on clusters of several brokers.
+
+**Test.** `SplitBrokerTest.aReaderDoesNotGoBackToTheStart…`.
