@@ -22,7 +22,6 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
-import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.TopicLeaders;
 import java.lang.management.ManagementFactory;
@@ -124,7 +123,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
      * @param found what the broker's search gave, or null if that failed
      * @return false if the leader is away
      */
-    boolean search(ListOffsetsResultInfo found) {
+    boolean search(ListOffsetsResultInfo found, ProducerTimestampReader probe) {
       int partition = end.partition();
       if (found == null && !answers(partition)) {
         return false;
@@ -136,7 +135,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
               : found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
       var search =
           new BoundaryOffsetSearch(
-              o -> probe().read(partition, o, end.offset()), end.offset(), clock.nowMs());
+              o -> probe.read(partition, o, end.offset()), end.offset(), clock.nowMs());
       try {
         at = isFirstCut ? search.findFirst(from, nextMs, hint) : search.find(from, nextMs, hint);
         if (isFirstCut && !fromLogStart && at.timestampMs() < nextMs + leadInMs()) {
@@ -144,7 +143,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
           believedAfter = start + BoundaryOffsetSearch.NEIGHBOURS;
         }
         if (isFirstCut && found != null && found.offset() == start && at.offset() > start) {
-          List<Stamp> first = probe().read(partition, start, end.offset());
+          List<Stamp> first = probe.read(partition, start, end.offset());
           // Markers that were written after the first boundary date nothing.
           believedAfter =
               Math.max(believedAfter, first.isEmpty() ? end.offset() : first.get(0).offset());
@@ -197,8 +196,6 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   private final String node;
-  private final KafkaSettings kafka;
-
   private final boolean fromLogStart;
   private final CutSchedule schedule;
   private final JobHistoryFollower history;
@@ -207,8 +204,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final CutsTopic cuts;
   private final EndsAwaitingCut awaiting;
   private final PublishedReach results;
-
-  private ProducerTimestampReader probe;
+  private final TimestampSearchers searchers;
 
   /** A node that starts can read nothing until the cuts are made, so it waits for no other. */
   private boolean isStarting = true;
@@ -219,7 +215,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       CutsTopic cuts,
       EndsAwaitingCut awaiting) {
     node = setup.node();
-    kafka = setup.kafka();
+    searchers = new TimestampSearchers(setup.kafka(), offsets.input());
     clock = setup.clock();
     fromLogStart = setup.isFromLogStart();
     this.offsets = offsets;
@@ -227,7 +223,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     this.awaiting = awaiting;
     schedule = cuts.schedule();
     history = setup.history();
-    results = new PublishedReach(kafka, setup.topics(), setup::ownPart);
+    results = new PublishedReach(setup.kafka(), setup.topics(), setup::ownPart);
   }
 
   /** Nodes look at different moments, so that one mostly does the work for all. */
@@ -271,6 +267,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       if (cut == null) {
         break;
       }
+      WorkerThread.noteProgress();
       saved = cuts.propose(cut);
       reachedMs = cut.boundaryMs();
     }
@@ -380,8 +377,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         each -> each.movesToEndThatWasRead(topic.topicId()) || each.at.timestampMs() >= nextMs);
     List<Integer> searched = moving.stream().map(each -> each.end.partition()).toList();
     var found = gather(offsets.leaders().firstFrom(searched, nextMs));
-    if (behind.removeIf(
-        each -> moving.contains(each) && !each.search(found.get(each.end.partition())))) {
+    if (behind.removeAll(search(moving, found))) {
       return nextCut(topic, behind, lastMs);
     }
     // A source that a change added had no backlog: its first window was still to come.
@@ -436,16 +432,16 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return !gather(offsets.leaders().ends(List.of(partition), READ_COMMITTED)).isEmpty();
   }
 
-  private ProducerTimestampReader probe() {
-    probe = probe == null ? new ProducerTimestampReader(kafka, offsets.input()) : probe;
-    return probe;
+  /** Gives those whose leaders are away. */
+  private List<Behind> search(List<Behind> moving, Map<Integer, ListOffsetsResultInfo> found) {
+    return searchers.failuresAmong(
+        moving,
+        each -> each.end.partition(),
+        (each, probe) -> each.search(found.get(each.end.partition()), probe));
   }
 
   @Override
   public void finish() {
-    if (probe != null) {
-      probe.close();
-      probe = null;
-    }
+    searchers.close();
   }
 }
