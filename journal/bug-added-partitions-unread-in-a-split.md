@@ -6,6 +6,6 @@ The check of promises found it once: partitions that were added while the group'
 
 **Fix.** `CoordinatorProbe` moves a member to the coordinator that most brokers name. The group's leader also places the proven count. A client that lacks a leader asks brokers at random, and ignores an answer with fewer partitions.
 
-**Cost.** Two small requests to up to five brokers every 2 s from each node.
+**Cost.** Two small requests to every broker every 2 s from each node.
 
 **Test.** `SplitBrokerTest.aGroupsMemberLeaves…` and `aReaderFindsAndKeepsAPartition…`. Placing the proven count has no test of its own but `lab/promises/check split-arrival`.

@@ -6,6 +6,6 @@ Independent trials of failover and of records under faults found it. A partition
 
 **Fix.** Mergers and bills take the count from a `TopicQuorum`.
 
-**Cost.** Each result asks up to five brokers in place of one, and waits for a majority.
+**Cost.** Each result asks every broker in place of one, and waits for a majority.
 
 **Test.** `SplitBrokerTest.aReaderCountsAPartition…`, which tests the proof and not the merger.

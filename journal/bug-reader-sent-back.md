@@ -5,7 +5,8 @@
 **Cause.** A new consumer fetched a proven range from a deposed leader, which lacked the offset. Kafka's consumer then starts again from the log's first record.
 
 **Fix.** `TopicReader` fetches from an offset beyond any end that it has proven only once a quorum has named the leader. Its other partitions do not wait.
+The first form of this still failed, since a consumer that had yet to connect passed for one in a cluster of one broker. That had also let a new reader count partitions unproven.
 
 **Cost.** One more round trip before such a read, on clusters of several brokers.
 
-**Test.** `SplitBrokerTest.aReaderDoesNotGoBackToTheStart…`.
+**Test.** `SplitBrokerTest.aReaderDoesNotGoBackToTheStart…` and `aNewReaderCounts…`.

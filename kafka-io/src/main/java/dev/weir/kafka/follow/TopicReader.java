@@ -92,10 +92,11 @@ public final class TopicReader implements AutoCloseable {
 
   /** In order; empty if there is no such topic. */
   public List<TopicPartition> partitionsOf(String topic) {
-    int count =
-        prove(topic)
-            .map(TopicLeaders::partitions)
-            .orElseGet(() -> consumer.partitionsFor(topic, patience).size());
+    Supplier<Integer> told = () -> consumer.partitionsFor(topic, patience).size();
+    // The first answer shows whether there is another broker to ask.
+    Optional<Integer> first =
+        successors.filter(probe -> !probe.knowsBrokers()).map(any -> told.get());
+    int count = prove(topic).map(TopicLeaders::partitions).or(() -> first).orElseGet(told);
     return IntStream.range(0, count).mapToObj(number -> new TopicPartition(topic, number)).toList();
   }
 
@@ -286,8 +287,14 @@ public final class TopicReader implements AutoCloseable {
   }
 
   private Iterable<ConsumerRecord<byte[], byte[]>> pollProvenLeaders(Duration wait) {
+    // A position remembers its leader, so it is set again.
     Set<TopicPartition> unproven =
-        successors.map(probe -> probe.unproven(handedTo.keySet())).orElse(Set.of());
+        successors
+            .map(
+                probe ->
+                    probe.unproven(
+                        handedTo.keySet(), each -> consumer.seek(each, handedTo.get(each))))
+            .orElse(Set.of());
     if (unproven.isEmpty()) {
       return consumer.poll(wait);
     }

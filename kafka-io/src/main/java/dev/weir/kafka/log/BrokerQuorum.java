@@ -1,26 +1,24 @@
 package dev.weir.kafka.log;
 
+import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * Puts one question to several brokers, for what none is believed on its own word. A broker that is
- * split from the others goes on giving old answers with no error. So a majority of a few brokers
- * must answer. Silence counts for nothing, and a minority that is frozen delays nothing.
+ * split from the others goes on giving old answers with no error. So most brokers must answer, or
+ * half of them with one that the controller vouches for. Silence counts for nothing, and a minority
+ * that is frozen delays nothing.
  *
  * <p>It runs on the thread of its {@link BrokerClient}.
  *
@@ -28,10 +26,8 @@ import org.apache.kafka.common.errors.TimeoutException;
  * @param <T> what follows from enough of them
  */
 final class BrokerQuorum<A, T> {
-  /** So many brokers are asked at most, to keep few connections. Each process has its own. */
-  private static final int PANEL = 5;
-
-  private static final int FIRST_ON_PANEL = ThreadLocalRandom.current().nextInt(1 << 20);
+  /** How long half of the brokers wait for another, before the controller is asked. */
+  private static final long TIE_NS = Duration.ofMillis(100).toNanos();
 
   /** What a broker says, and which brokers it takes to be alive. */
   record Testimony<A>(A account, Collection<Node> brokers) {}
@@ -39,6 +35,9 @@ final class BrokerQuorum<A, T> {
   /** What has been heard so far. */
   static final class Heard<A> {
     private final Map<Node, Testimony<A>> byBroker = new HashMap<>();
+
+    /** Their word breaks a tie. */
+    private final Set<Node> vouchedFor = new HashSet<>();
 
     Stream<A> accounts() {
       return byBroker.values().stream().map(Testimony::account);
@@ -48,10 +47,11 @@ final class BrokerQuorum<A, T> {
     boolean mostSay(Predicate<A> claim) {
       Predicate<Node> agrees =
           broker -> byBroker.containsKey(broker) && claim.test(byBroker.get(broker).account());
+      int castingVote = vouchedFor.stream().anyMatch(agrees) ? 1 : 0;
       return byBroker.values().stream()
           .filter(testimony -> claim.test(testimony.account()))
-          .map(testimony -> panelOf(testimony.brokers()))
-          .anyMatch(panel -> 2 * panel.stream().filter(agrees).count() > panel.size());
+          .map(Testimony::brokers)
+          .anyMatch(all -> 2 * all.stream().filter(agrees).count() + castingVote > all.size());
     }
   }
 
@@ -79,42 +79,52 @@ final class BrokerQuorum<A, T> {
   static <A, T> CompletableFuture<T> ask(
       BrokerClient brokers, Inquiry<A> inquiry, Function<Heard<A>, Optional<T>> verdict) {
     var round = new BrokerQuorum<>(brokers, inquiry, verdict);
-    panelOf(brokers.allBrokers()).forEach(round::consult);
+    brokers.allBrokers().forEach(round::consult);
     round.failIfOver();
     return round.answer;
   }
 
-  /** The seats are spread evenly, so that no rack has more than its share. */
-  static List<Node> panelOf(Collection<Node> all) {
-    List<Node> sorted =
-        all.stream()
-            .sorted(
-                Comparator.comparing((Node each) -> String.valueOf(each.rack()))
-                    .thenComparingInt(Node::id))
-            .toList();
-    int seats = Math.min(PANEL, sorted.size());
-    return IntStream.range(0, seats)
-        .mapToObj(
-            seat -> sorted.get((FIRST_ON_PANEL + seat * sorted.size() / seats) % sorted.size()))
-        .toList();
+  private void consult(Node broker) {
+    if (!brokers.isBackedUp(broker) && asked.add(broker)) {
+      expect(inquiry.put(broker).thenAccept(told -> told.ifPresent(its -> hear(broker, its))));
+    }
+  }
+
+  /** Asks a broker again once the controller has said that it is up to date. */
+  private void breakTie(Node broker) {
+    long tiedNs = System.nanoTime();
+    var stillTied = new CompletableFuture<Void>();
+    expect(
+        stillTied
+            .thenCompose(none -> ControllerCheck.isCaughtUp(brokers, broker))
+            .thenCompose(
+                isCaughtUp ->
+                    isCaughtUp
+                        ? inquiry.put(broker)
+                        : CompletableFuture.completedFuture(Optional.empty()))
+            .thenAccept(
+                told ->
+                    told.ifPresent(
+                        its -> {
+                          heard.vouchedFor.add(broker);
+                          hear(broker, its);
+                        })));
+    brokers.sendWhenAble(
+        () ->
+            answer.isDone() || (System.nanoTime() - tiedNs >= TIE_NS && stillTied.complete(null)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome goes to the answer.
-  private void consult(Node broker) {
-    if (!brokers.isBackedUp(broker) && asked.add(broker)) {
-      awaited++;
-      inquiry
-          .put(broker)
-          .thenAccept(told -> told.ifPresent(testimony -> hear(broker, testimony)))
-          .whenComplete(
-              (none, refusal) -> {
-                awaited--;
-                if (refusal != null) {
-                  answer.completeExceptionally(refusal.getCause());
-                }
-                failIfOver();
-              });
-    }
+  private void expect(CompletableFuture<Void> hearing) {
+    awaited++;
+    hearing.whenComplete(
+        (none, refusal) -> {
+          awaited--;
+          if (refusal != null) {
+            answer.completeExceptionally(refusal.getCause());
+          }
+          failIfOver();
+        });
   }
 
   private void hear(Node broker, Testimony<A> testimony) {
@@ -122,8 +132,14 @@ final class BrokerQuorum<A, T> {
       heard.byBroker.put(broker, testimony);
       verdict
           .apply(heard)
-          .ifPresentOrElse(
-              answer::complete, () -> panelOf(testimony.brokers()).forEach(this::consult));
+          .ifPresentOrElse(answer::complete, () -> testimony.brokers().forEach(this::consult));
+    }
+    if (!answer.isDone()
+        && heard.vouchedFor.isEmpty()
+        && 2 * testimony.brokers().stream().filter(heard.byBroker::containsKey).count()
+            == testimony.brokers().size()
+        && testimony.brokers().contains(broker)) {
+      breakTie(broker);
     }
   }
 

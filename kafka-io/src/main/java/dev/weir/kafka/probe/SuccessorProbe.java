@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Node;
@@ -122,28 +123,36 @@ public final class SuccessorProbe implements AutoCloseable {
   }
 
   /** Those of some partitions whose leaders are still in doubt. It asks, and does not wait. */
-  public Set<TopicPartition> unproven(Set<TopicPartition> partitions) {
+  public Set<TopicPartition> unproven(
+      Set<TopicPartition> partitions, Consumer<TopicPartition> onProven) {
     doubted.retainAll(isOnlyBroker() ? Set.of() : partitions);
     for (TopicPartition each : List.copyOf(doubted)) {
       if (doubted.contains(each) && knowsLeadersOf(List.of(each))) {
-        settle(each.topic());
+        settle(each.topic(), onProven);
       }
     }
     return new HashSet<>(doubted);
   }
 
-  private void settle(String topic) {
+  private void settle(String topic, Consumer<TopicPartition> onProven) {
     var proof =
         proofs.computeIfAbsent(topic, any -> quorum().ask(topic, TopicLeadersProbe.USUAL_PATIENCE));
     if (proof.isDone() && proofs.remove(topic, proof) && !proof.isCompletedExceptionally()) {
       proof.join().teach(believed);
-      doubted.removeIf(each -> each.topic().equals(topic));
+      var proven = doubted.stream().filter(each -> each.topic().equals(topic)).toList();
+      proven.forEach(doubted::remove);
+      proven.forEach(onProven);
     }
   }
 
   /** Whether the consumer has been told of a cluster of one broker. */
   public boolean isOnlyBroker() {
-    return believed.fetch().nodes().size() < 2 && !believed.fetch().isBootstrapConfigured();
+    return knowsBrokers() && believed.fetch().nodes().size() == 1;
+  }
+
+  /** Whether the consumer has been told of any. It does not connect before its first question. */
+  public boolean knowsBrokers() {
+    return !believed.fetch().nodes().isEmpty() && !believed.fetch().isBootstrapConfigured();
   }
 
   /** Whether the consumer has ever been told who leads each of these. */

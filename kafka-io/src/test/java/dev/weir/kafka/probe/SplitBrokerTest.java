@@ -18,6 +18,7 @@ import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.Fetcher;
 import dev.weir.kafka.log.WindowStartLocator;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +96,42 @@ class SplitBrokerTest extends ThreeStubBrokers {
     try (var leaders = new LeaderOffsetsProbe(kafka, TOPIC)) {
       assertThatThrownBy(() -> KafkaFutures.await(leaders.prove(Duration.ofSeconds(1))))
           .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void aNewReaderCountsAPartitionThatItsFirstBrokerHasNotHeardOf() {
+    var grown = new Belief(Errors.NONE, 2, 0, 1, FIRST.inSync());
+    brokers.subList(1, 3).forEach(broker -> broker.belief = grown);
+    try (var reader = new TopicReader(kafka)) {
+      assertThat(reader.partitionsOf(TOPIC)).hasSize(2);
+    }
+  }
+
+  @Test
+  void noThreeOfSevenBrokersProveAnything() throws IOException {
+    addBrokers(4);
+    try (var quorum = new TopicLeadersProbe(kafka)) {
+      assertThat(quorum.ask(TOPIC, LONG)).succeedsWithin(LONG);
+      for (int first = 0; first < 7; first++) {
+        for (int next = 0; next < 7; next++) {
+          brokers.get((first + next) % 7).belief =
+              next < 3 ? FIRST : Belief.refusing(Errors.LEADER_NOT_AVAILABLE);
+        }
+        assertThat(quorum.ask(TOPIC, Duration.ofMillis(300))).failsWithin(LONG);
+      }
+    }
+  }
+
+  @Test
+  void halfOfTheBrokersAreEnoughOnlyIfTheControllerVouchesForOne() throws IOException {
+    addBrokers(1);
+    brokers.subList(2, 4).forEach(broker -> broker.beforeDescribing = testEnded::join);
+    try (var quorum = new TopicLeadersProbe(kafka)) {
+      assertThat(quorum.ask(TOPIC, Duration.ofSeconds(1))).failsWithin(LONG);
+
+      brokers.forEach(broker -> broker.isCaughtUp = true);
+      assertThat(quorum.ask(TOPIC, LONG).join().partitions()).isOne();
     }
   }
 

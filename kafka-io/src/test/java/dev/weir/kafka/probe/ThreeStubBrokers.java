@@ -14,6 +14,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -99,6 +101,7 @@ abstract class ThreeStubBrokers {
     final Node node;
     final AtomicInteger descriptions = new AtomicInteger();
     final AtomicInteger commits = new AtomicInteger();
+    volatile boolean isCaughtUp;
     volatile Belief belief = FIRST;
     volatile Errors fetchError = Errors.OFFSET_OUT_OF_RANGE;
     volatile Uuid topicId = new Uuid(1, 2);
@@ -128,6 +131,19 @@ abstract class ThreeStubBrokers {
             new FindCoordinatorResponseData.Coordinator().setKey(asked.coordinatorKeys().get(0));
         named.setNodeId(leader.id()).setHost(leader.host()).setPort(leader.port());
         return new FindCoordinatorResponseData().setCoordinators(List.of(named));
+      }
+      if (request instanceof DescribeQuorumRequestData) {
+        var own =
+            new DescribeQuorumResponseData.ReplicaState()
+                .setReplicaId(node.id())
+                .setLogEndOffset(isCaughtUp ? 100 : 90);
+        var log =
+            new DescribeQuorumResponseData.PartitionData()
+                .setHighWatermark(100)
+                .setObservers(List.of(own));
+        return new DescribeQuorumResponseData()
+            .setTopics(
+                List.of(new DescribeQuorumResponseData.TopicData().setPartitions(List.of(log))));
       }
       if (request instanceof OffsetCommitRequestData) {
         commits.incrementAndGet();
