@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -41,6 +42,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -114,14 +116,31 @@ public final class JobChanger {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
-        clock.awaitFirstReading();
-        JobChanger changer = new JobChanger(kafka, admin, topics, clock::nowMs);
+        JobChanger changer = new JobChanger(kafka, admin, topics, readOnDemand(clock));
         changer.seam = seam;
         return changer.insist(jobFile, raisesFormat);
       } finally {
         ticking.abandon();
       }
     }
+  }
+
+  /** A file that changes nothing needs no time. */
+  private static LongSupplier readOnDemand(LogClock clock) {
+    var isRead = new AtomicBoolean();
+    return () -> {
+      try {
+        if (!isRead.getAndSet(true)) {
+          clock.awaitFirstReading();
+        }
+      } catch (RetriableException e) {
+        throw new SetupException(
+            e.getMessage()
+                + ". Check the brokers and the right to write there. If the topic is gone, start a node, which makes it again.",
+            e);
+      }
+      return clock.nowMs();
+    };
   }
 
   private JobManifest insist(String jobFile, boolean raisesFormat) {
