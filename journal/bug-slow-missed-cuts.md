@@ -8,4 +8,4 @@
 
 **Cost.** Up to three more connections to each broker while a topic of over 16 partitions catches up.
 
-**Test.** `FarBrokerIT.cutsCatchUp…`, unchanged. It fails without the fix only under load.
+**Test.** `FarBrokerIT.cutsCatchUp…`, unchanged. It fails only under load, and did so once with the fix too, on five cores that were shared with three other clusters and the whole suite.
