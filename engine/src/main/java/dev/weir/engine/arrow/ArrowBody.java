@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -24,7 +25,8 @@ import org.apache.arrow.flatbuf.RecordBatch;
  * Lays out the buffers of one message, and later writes them straight into the stream.
  *
  * <p>A message names each buffer by its offset and length, so two columns may name the same bytes.
- * That gives every block of a query one schema, though an exact measure is stored only once.
+ * So a merger holds an exact measure only once. Arrow's format does not allow that, so what is
+ * published has its buffers end to end.
  */
 final class ArrowBody {
   private record Span(int offset, int length) {}
@@ -36,6 +38,7 @@ final class ArrowBody {
   private static final Span ABSENT = new Span(0, 0);
 
   private final int rows;
+  private final boolean shares;
   private final List<Node> nodes = new ArrayList<>();
   private final List<Content> contents = new ArrayList<>();
   private final IdentityHashMap<double[], Node> shared = new IdentityHashMap<>();
@@ -43,22 +46,23 @@ final class ArrowBody {
   private Span anyReals;
   private int bytes;
 
-  private ArrowBody(int rows) {
+  private ArrowBody(int rows, boolean shares) {
+    this.shares = shares;
     this.rows = rows;
   }
 
   static ArrowBody none() {
-    return new ArrowBody(0);
+    return new ArrowBody(0, false);
   }
 
-  static ArrowBody ofRows(ArrowTable table) {
-    ArrowBody body = new ArrowBody(table.rows());
+  static ArrowBody ofRows(ArrowTable table, boolean shares) {
+    ArrowBody body = new ArrowBody(table.rows(), shares);
     table.columns().children().forEach(body::add);
     return body;
   }
 
   static ArrowBody ofDictionary(GroupNames values) {
-    ArrowBody body = new ArrowBody(values.size());
+    ArrowBody body = new ArrowBody(values.size(), false);
     int length = values.start(values.size());
     Span starts =
         body.reserve(
@@ -74,6 +78,11 @@ final class ArrowBody {
   }
 
   private void add(ArrowColumn column) {
+    if (!shares) {
+      shared.clear();
+      sharedSketches.clear();
+      anyReals = null;
+    }
     if (column instanceof Reals reals) {
       nodes.add(shared.computeIfAbsent(reals.values(), this::reals));
     } else if (column instanceof Texts texts) {
@@ -81,7 +90,7 @@ final class ArrowBody {
     } else if (column instanceof ArrowColumn.Sketches sketches) {
       nodes.add(sharedSketches.computeIfAbsent(sketches.values(), this::binary));
     } else if (column instanceof Units units) {
-      nodes.add(node(units.nulls(), units(units)));
+      nodes.add(node(units.nulls(), () -> units(units)));
     } else {
       nodes.add(new Node(0, List.of(ABSENT)));
       ((Struct) column).children().forEach(this::add);
@@ -92,15 +101,18 @@ final class ArrowBody {
     BitSet nulls = new BitSet();
     if (values == null) {
       nulls.set(0, rows); // What lies under a null does not matter.
-      return node(nulls, anyReals == null ? reserve(Double.BYTES * rows, out -> {}) : anyReals);
+      return node(
+          nulls, () -> anyReals == null ? reserve(Double.BYTES * rows, out -> {}) : anyReals);
     }
     for (int row = 0; row < rows; row++) {
       if (Double.isNaN(values[row])) {
         nulls.set(row);
       }
     }
-    anyReals = reserve(Double.BYTES * rows, out -> out.asDoubleBuffer().put(values));
-    return node(nulls, anyReals);
+    Node node =
+        node(nulls, () -> reserve(Double.BYTES * rows, out -> out.asDoubleBuffer().put(values)));
+    anyReals = node.buffers.get(1);
+    return node;
   }
 
   private Node binary(List<SketchBytes> values) {
@@ -111,7 +123,9 @@ final class ArrowBody {
       starts[row + 1] = starts[row] + (nulls.get(row) ? 0 : values.get(row).bytes().length);
     }
     Node node =
-        node(nulls, reserve(Integer.BYTES * starts.length, out -> out.asIntBuffer().put(starts)));
+        node(
+            nulls,
+            () -> reserve(Integer.BYTES * starts.length, out -> out.asIntBuffer().put(starts)));
     Span data =
         reserve(
             starts[rows],
@@ -129,7 +143,7 @@ final class ArrowBody {
         nulls.set(row);
       }
     }
-    return node(nulls, reserve(Short.BYTES * rows, out -> out.asShortBuffer().put(indexes)));
+    return node(nulls, () -> reserve(Short.BYTES * rows, out -> out.asShortBuffer().put(indexes)));
   }
 
   private Span units(Units column) {
@@ -154,13 +168,13 @@ final class ArrowBody {
     };
   }
 
-  private Node node(BitSet nulls, Span values) {
+  private Node node(BitSet nulls, Supplier<Span> values) {
     if (nulls.isEmpty()) {
-      return new Node(0, List.of(ABSENT, values));
+      return new Node(0, List.of(ABSENT, values.get()));
     }
     BitSet valid = (BitSet) nulls.clone();
     valid.flip(0, rows);
-    return new Node(nulls.cardinality(), List.of(bitmap(valid), values));
+    return new Node(nulls.cardinality(), List.of(bitmap(valid), values.get()));
   }
 
   private Span bitmap(BitSet bits) {

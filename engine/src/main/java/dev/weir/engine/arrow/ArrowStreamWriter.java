@@ -47,11 +47,11 @@ final class ArrowStreamWriter {
 
   private ArrowStreamWriter() {}
 
-  static byte[] write(ArrowTable table) {
+  static byte[] write(ArrowTable table, boolean shares) {
     var writer = new ArrowStreamWriter();
     writer.addSchema(table);
     writer.addDictionaries();
-    ArrowBody rows = ArrowBody.ofRows(table);
+    ArrowBody rows = ArrowBody.ofRows(table, shares);
     writer.add(MessageHeader.RecordBatch, rows.describe(writer.flat), rows);
     return writer.toBytes();
   }

@@ -17,8 +17,14 @@ public record ArrowTable(Map<String, String> metadata, int rows, ArrowColumn.Str
     return bytes.length >= Integer.BYTES && ByteBuffer.wrap(bytes).getInt() == CONTINUATION;
   }
 
+  /** For Weir's own use: columns that are the same share their bytes. */
   public byte[] toBytes() {
-    return ArrowStreamWriter.write(this);
+    return ArrowStreamWriter.write(this, true);
+  }
+
+  /** For any reader of Arrow. */
+  public byte[] toPublishedBytes() {
+    return ArrowStreamWriter.write(this, false);
   }
 
   /**

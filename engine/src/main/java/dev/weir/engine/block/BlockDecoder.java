@@ -16,6 +16,7 @@ import dev.weir.engine.arrow.ArrowColumn.Texts;
 import dev.weir.engine.arrow.ArrowColumn.Units;
 import dev.weir.engine.arrow.ArrowTable;
 import dev.weir.kafka.TopicNames;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -162,7 +163,9 @@ final class BlockDecoder {
             .find("sketch", ArrowColumn.Sketches.class)
             .map(ArrowColumn.Sketches::values)
             .orElse(null);
-    boolean isExact = lows.values() == estimates.values() && highs.values() == estimates.values();
+    boolean isExact =
+        Arrays.equals(lows.values(), estimates.values())
+            && Arrays.equals(highs.values(), estimates.values());
     for (int row = 0; row < rows; row++) {
       if (isExact && errors.values() == null && sketches == null) {
         columns.setExact(row, measure, estimates.get(row));

@@ -89,7 +89,7 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
     private int bytesPerRow() {
       int bytes = 0;
       for (int measure = 0; measure < columns.measures(); measure++) {
-        int ofBound = Double.BYTES * (columns.isExact(measure) ? 1 : 3);
+        int ofBound = 3 * Double.BYTES;
         bytes += columns.hasStandardErrors(measure) ? (ofBound + 2 * Double.BYTES) / 2 : ofBound;
       }
       return bytes;
@@ -156,7 +156,7 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
       SketchBytes sketch = columns.sketch(row, measure);
       bytes += sketch == null ? 0 : Integer.BYTES + sketch.bytes().length;
     }
-    return bytes;
+    return asCut.isPresent() ? 2 * bytes : bytes;
   }
 
   /** Empty for junk. The buffer is left as it was, and is not needed afterwards. */

@@ -82,16 +82,17 @@ public final class ResultSender {
     if (!ArrowTable.isStream(value)) {
       return out.send(value, part.headers());
     }
+    ArrowTable table = ArrowTable.parse(ByteBuffer.wrap(value));
+    byte[] stream = layout.hasBlocks() ? table.toPublishedBytes() : value;
     if (!layout.hasJsonRows()) {
-      ArrowTable table = ArrowTable.parse(ByteBuffer.wrap(value));
       RowJson.start(json, "block", BlockDecoder.heading(table)).member("rows").number(table.rows());
-      return out.send(json.raw("}").take(), BlockHeader.carrying(value, part.headers()));
+      return out.send(json.raw("}").take(), BlockHeader.carrying(stream, part.headers()));
     }
     if (followsLargeBlock) {
       out.endBatch();
     }
-    ResultBlock block = BlockDecoder.decode(ArrowTable.parse(ByteBuffer.wrap(value)));
-    Future<RecordMetadata> first = sendRows(block, value, part.headers());
+    ResultBlock block = BlockDecoder.decode(table);
+    Future<RecordMetadata> first = sendRows(block, stream, part.headers());
     // The last rows of one that overflowed its batch are not worth a round trip of their own.
     followsLargeBlock =
         layout.hasBlocks()

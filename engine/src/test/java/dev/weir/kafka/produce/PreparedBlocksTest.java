@@ -1,5 +1,6 @@
 package dev.weir.kafka.produce;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.compose.ComposerThreads;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +22,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +57,38 @@ class PreparedBlocksTest {
     sender.finish();
 
     assertThat(batches).allMatch(batch -> batch.bytes() < 1 << 20);
+  }
+
+  @Test
+  void theBuffersOfAPublishedBlockLieEndToEnd() {
+    List<ReadyBatch> batches = new ArrayList<>();
+    var sender =
+        new ResultSender(
+            new ReadyBatchWriter("none", List.of(), batches::add),
+            new ResultLayout(true, true, "none"));
+    var unused = sender.send(new ProducerRecord<>("t", block(12, Bound::exact).toArrow().get(0)));
+    sender.finish();
+    var first = batches.get(0).from(1, (short) 0, 0, false).records().iterator().next();
+
+    RecordBatch rows = rowsOf(ByteBuffer.wrap(first.headers()[0].value()).order(LITTLE_ENDIAN));
+    for (int i = 0, end = 0; i < rows.buffersLength(); i++) {
+      if (rows.buffers(i).length() > 0) {
+        assertThat(rows.buffers(i).offset()).isBetween((long) end, end + 7L);
+        end = (int) (rows.buffers(i).offset() + rows.buffers(i).length());
+      }
+    }
+    assertThat(batches).allMatch(batch -> batch.bytes() < 1 << 20);
+  }
+
+  private static RecordBatch rowsOf(ByteBuffer stream) {
+    for (int at = 0; ; ) {
+      int length = stream.getInt(at + Integer.BYTES);
+      Message message = Message.getRootAsMessage(stream.slice(at + Long.BYTES, length));
+      if (message.headerType() == MessageHeader.RecordBatch) {
+        return (RecordBatch) message.header(new RecordBatch());
+      }
+      at += Long.BYTES + length + (int) message.bodyLength();
+    }
   }
 
   /** Each record's value and headers. */
