@@ -335,6 +335,10 @@ class DashboardIT extends BrowserFixture {
     see("h1", "Waiting for the first window");
     picture("empty");
     scene.playOn(served);
+    // Those of the next two minutes too, so that none falls overdue meanwhile.
+    for (int nth = Scene.WINDOWS; nth < Scene.WINDOWS + 12; nth++) {
+      scene.publish(served, nth);
+    }
     see("#connection", "Live");
     see("main", "Self-audit");
 
