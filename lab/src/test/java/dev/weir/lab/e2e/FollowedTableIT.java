@@ -71,7 +71,7 @@ class FollowedTableIT {
 
       AtomicLong sent = new AtomicLong();
       long movedMs = Long.MAX_VALUE;
-      while (System.currentTimeMillis() - movedMs < 2 * Site.WINDOW_MS) {
+      while (System.currentTimeMillis() - movedMs < 3 * Site.WINDOW_MS) {
         for (int i = 0; i < 20_000; i++) {
           var unused = producer.send(event(site, i % 2 == 0 ? "moving" : "staying"));
         }
@@ -302,7 +302,7 @@ class FollowedTableIT {
               return byWindow(site, site.topics().results()).tailMap(nowMs).values().stream()
                   .filter(records -> spendIn(records).keySet().equals(Set.of(groups)))
                   .flatMap(List::stream)
-                  .filter(record -> record.has("rows") && record.get("events").asInt() >= 3)
+                  .filter(record -> record.has("rows") && record.get("events").asInt() >= 6)
                   .findAny();
             },
             found -> found.isPresent())
