@@ -43,6 +43,9 @@ public record LargeEventHistory(
   /** A large event may come with others like it, up to this many in all. */
   private static final double LONGEST_RUN = 8;
 
+  /** A sample that lacks less, in deviations, is covered by the allowance for single events. */
+  private static final double LEAST_LACKING = 0.4;
+
   /** Among no more events than this, a run of large ones cannot stand out from the rest. */
   private static final double FEW_EVENTS = OVER_THE_MEAN * LONGEST_RUN;
 
@@ -156,6 +159,26 @@ public record LargeEventHistory(
       }
     }
     return spreads;
+  }
+
+  /**
+   * The worth of a skipped block that would explain why a group's sample is short of the mean of
+   * its past events. Only the part that is beyond chance is scaled up to the whole window.
+   */
+  double lumpLacking(int key, GroupSums group, int source) {
+    Largest record = records.get(key);
+    double read = group.events(source);
+    if (record == null || !record.standsOut() || read == 0) {
+      return 0;
+    }
+    double expected = read * record.meanOfTheRest();
+    double lacking = expected - group.estimator(source).scannedEstimate();
+    double mostDeviation = Math.sqrt(expected * record.size());
+    if (lacking < LEAST_LACKING * mostDeviation) {
+      return 0;
+    }
+    double beyondChance = Math.max(0, lacking - mostDeviation);
+    return lacking + beyondChance * group.skippedEvents(source) / read;
   }
 
   /** By source, the rates of those of a query's sums that have had surprises. */

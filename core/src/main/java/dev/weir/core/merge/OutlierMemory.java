@@ -63,6 +63,12 @@ public record OutlierMemory(
    */
   private static final double HALF_LIFE = 4;
 
+  /**
+   * Exact windows show no blocks. A lump that comes in every window has surely been met only once a
+   * burst has read this many windows' worth of offsets.
+   */
+  private static final double WINDOWS_TO_MEET_A_LUMP = 5;
+
   /** A lump or a run's share that has faded to this is forgotten. */
   private static final double NEGLIGIBLE = 1e-6;
 
@@ -107,10 +113,18 @@ public record OutlierMemory(
   private SortedMap<Long, Float> recallBlocks(
       int query, CompiledJob.Output output, WindowSums sums) {
     SortedMap<Long, Float> recalled = new TreeMap<>();
-    for (GroupSums group : residuals.isEmpty() ? List.<GroupSums>of() : sums.groups(output)) {
+    boolean isEarly =
+        !tails.records().isEmpty()
+            && reading.inBurst() < WINDOWS_TO_MEET_A_LUMP * (double) sums.counts().events();
+    for (GroupSums group :
+        residuals.isEmpty() && !isEarly ? List.<GroupSums>of() : sums.groups(output)) {
       for (int source = 0; source < group.sources(); source++) {
-        Float residual = residuals.get(LargestEventsReport.key(query, source, group));
-        if (residual != null) {
+        int key = LargestEventsReport.key(query, source, group);
+        double residual =
+            Math.max(
+                residuals.getOrDefault(key, 0f),
+                isEarly ? tails.lumpLacking(key, group, source) : 0);
+        if (residual > 0) {
           recalled.put(
               GroupHistory.place(group.number(), source), (float) (SHARE_RECALLED * residual));
         }
