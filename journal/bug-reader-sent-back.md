@@ -10,3 +10,5 @@ The first form of this still failed, since a consumer that had yet to connect pa
 **Cost.** One more round trip before such a read, on clusters of several brokers.
 
 **Test.** `SplitBrokerTest.aReaderDoesNotGoBackToTheStart…` and `aNewReaderCounts…`.
+
+**Still open.** After the fix, seed 6105 had one of its six bills during splits refused: a partition could not be "read on from offset -1". That was not traced. No answer was wrong in four runs, of which only seed 6102 passed.

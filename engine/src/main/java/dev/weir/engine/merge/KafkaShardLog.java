@@ -31,6 +31,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
+import dev.weir.kafka.connect.StockClients;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.TopicLeaders;
@@ -229,7 +230,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       changersId.keepKnown();
     }
     if (heartbeatSaved.getAndSet(false)) {
-      follow(context.producer().partitionsFor(context.topics().partials()));
+      follow(StockClients.knownPartitions(context.producer(), context.topics().partials()));
     }
     boolean confirms = receipts.owesAny();
     if (confirms) {
@@ -271,6 +272,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
    * takeover need not wait for one.
    */
   private void follow(List<PartitionInfo> leaders) {
+    if (leaders.isEmpty()) {
+      return;
+    }
     consumer.savedBy(leaders);
     Node leader = consumer.leaderIn(leaders);
     if (leader == null) {

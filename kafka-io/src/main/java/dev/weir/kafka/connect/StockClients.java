@@ -2,6 +2,7 @@ package dev.weir.kafka.connect;
 
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
@@ -15,9 +16,11 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.AbstractCoordinator;
 import org.apache.kafka.clients.consumer.internals.GroupCoordinatorNode;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.utils.Time;
 
@@ -51,6 +54,18 @@ public final class StockClients {
   public static Metadata metadataOf(KafkaConsumer<?, ?> consumer) {
     try {
       return (Metadata) partOf(consumer, "delegate", "metadata");
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** What a producer believes of a topic. Its own method blocks if it has forgotten that. */
+  public static List<PartitionInfo> knownPartitions(Producer<?, ?> producer, String topic) {
+    if (!(producer instanceof KafkaProducer)) {
+      return producer.partitionsFor(topic);
+    }
+    try {
+      return ((Metadata) partOf(producer, "metadata")).fetch().partitionsForTopic(topic);
     } catch (ReflectiveOperationException e) {
       throw wrongVersion(e);
     }
