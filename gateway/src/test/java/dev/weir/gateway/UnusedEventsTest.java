@@ -246,6 +246,28 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aBreakdownListsAPartThatLostEveryEvent() throws Exception {
+    var one = new Counts(1, 0, 0);
+    var whole = new UnusedGroupsRecord.Listed(List.of("small", "east"), one);
+    var part = new UnusedGroupsRecord.Listed(List.of("small", "east", "tablet"), one);
+    served.add(
+        withInvalid(window(0), 1)
+            .with("unused_by_group", Map.of("listed", List.of(whole), "others", Counts.NONE))
+            .commit(),
+        withInvalid(log.window(0, 0).phone("c1", Log.exact(100)), 1)
+            .with("unused_by_group", Map.of("listed", List.of(part), "others", Counts.NONE))
+            .commit());
+
+    JsonNode rows =
+        served.get(Served.PACING + "breakdown?by=device&" + range(0, 1)).json().get("rows");
+
+    assertThat(rows)
+        .filteredOn(row -> row.at("/group/device").asText().equals("tablet"))
+        .singleElement()
+        .matches(row -> row.get("degraded").asBoolean());
+  }
+
+  @Test
   void lateEventsDegradeTheEarlierWindowsThatMayLackThemAndNoOthers() throws Exception {
     publishInEventTime(
         window ->

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  * one thread.
  */
 public final class InvalidEventOwner {
-  private final Query query;
-  private final int[] whereFields;
+  private final List<Condition> conjuncts;
+  private final int[][] fieldsByConjunct;
   private final int[] groupFields;
   private final int[] stratumFields;
   private final int[] allFields;
@@ -21,8 +21,11 @@ public final class InvalidEventOwner {
   private final BitSet known = new BitSet();
 
   public InvalidEventOwner(Job job, Query query) {
-    this.query = query;
-    whereFields = query.where().fields().mapToInt(Integer::intValue).toArray();
+    conjuncts = query.where() instanceof Condition.All all ? all.parts() : List.of(query.where());
+    fieldsByConjunct =
+        conjuncts.stream()
+            .map(part -> part.fields().mapToInt(Integer::intValue).toArray())
+            .toArray(int[][]::new);
     groupFields = query.stated().groupBy().stream().mapToInt(Integer::intValue).toArray();
     stratumFields = job.strata().stream().mapToInt(Integer::intValue).toArray();
     allFields = IntStream.range(0, job.fields().size()).toArray();
@@ -54,7 +57,12 @@ public final class InvalidEventOwner {
 
   /** False only if it is known to fail the query's WHERE. */
   public boolean mayBeSelected() {
-    return !knows(whereFields) || query.where().test(values);
+    for (int i = 0; i < fieldsByConjunct.length; i++) {
+      if (knows(fieldsByConjunct[i]) && !conjuncts.get(i).test(values)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean hasGroup() {

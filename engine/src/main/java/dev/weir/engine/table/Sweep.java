@@ -50,6 +50,10 @@ final class Sweep {
                 && nowMs - firstRecordMs <= LONGEST_REFILL_MS));
   }
 
+  boolean hasMet(byte[] key) {
+    return met.find(key) != GroupDictionary.ABSENT;
+  }
+
   void meet(byte[] key, boolean isDeletion, long nowMs) {
     endsInDeletion.set(met.add(key), isDeletion);
     firstRecordMs = hasMetRecord() ? firstRecordMs : nowMs;

@@ -486,7 +486,9 @@ final class TableCopier implements AutoCloseable {
       if (isNew(record) && lost != null) {
         lost.addRecord(record.partition(), key, batch.rowOf(key));
       }
-      if (isNew(record) || (sweep.rereads() && !parser.wasUnreadable())) {
+      // An old record that cannot be read leaves its row alone, unless an older one has just set
+      // it.
+      if (isNew(record) || (sweep.rereads() && (!parser.wasUnreadable() || sweep.hasMet(key)))) {
         // It waits for the sweep's end, since a later record of its key counts only beside a row.
         isOldDeletion = !isNew(record) && change.cells() == null;
         if (!isOldDeletion && batch.add(change)) {

@@ -101,6 +101,17 @@ class TableCopierTest {
   }
 
   @Test
+  void aNewColumnDoesNotReviveTheValueBeforeAnUnreadableOne() {
+    site.put("a", "a", "acme");
+    site.settle();
+    site.topic.write("a", "{'id':'a','owner':'bolt',}", site.nowMs);
+    site.settle();
+    site.changeColumns();
+
+    assertThat(site.ownersOf("a")).containsExactly(UNKNOWN);
+  }
+
+  @Test
   void aNewColumnDoesNotReviveARowThatWasDeletedInAnotherPartition() {
     site.put("a", "a", "acme");
     site.settle();

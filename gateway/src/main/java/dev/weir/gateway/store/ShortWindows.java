@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 
@@ -67,6 +68,9 @@ final class ShortWindows {
    * @param included gives the stragglers that a window has, by its position
    */
   NavigableSet<Long> in(TotalsRules rules, long fromMs, long toMs, LongUnaryOperator included) {
+    if (toMs <= fromMs) { // As in a version that has not begun.
+      return new TreeSet<>();
+    }
     ResultSchedule schedule = rules.schedule();
     long earlinessMs =
         rules

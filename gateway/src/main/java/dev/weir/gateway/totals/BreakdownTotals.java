@@ -91,8 +91,16 @@ public final class BreakdownTotals {
       reasons.addAll(pair.parts.reasons());
       adding.add(pair);
     }
-    adding.sums.forEach((key, sums) -> ofParts.addCeilings(sums, adding.owedTo(key)));
     var lacking = ofParts.finisher().shortfalls().of(unused, filter, by);
+    lacking
+        .keys()
+        .forEach(
+            key -> {
+              adding.sums.putIfAbsent(key, ofParts.zero());
+              adding.sketches.putIfAbsent(key, ofParts.sketches().none());
+            });
+    adding.sums.forEach((key, sums) -> ofParts.addCeilings(sums, adding.owedTo(key)));
+
     return adding.sums.entrySet().stream()
         .map(
             own -> {

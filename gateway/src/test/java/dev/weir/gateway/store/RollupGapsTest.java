@@ -7,6 +7,7 @@ import static dev.weir.gateway.store.SimulatedJob.truth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.gateway.Log;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
 import java.util.Optional;
@@ -186,5 +187,13 @@ class RollupGapsTest {
     job.recount(7);
     SimulatedGateway.large(job).work();
     assertThat(SimulatedGateway.large(job).spend(6, 9)).isEqualTo(truth(6, 9));
+  }
+
+  @Test
+  void aVersionThatHasNotBegunHasNoGaps() {
+    var pending = new ResultStore(Log.JOB, 1, Log.START, Long.MAX_VALUE);
+
+    assertThat(ResultTopic.values())
+        .allMatch(topic -> new RollupGaps(pending, topic, 0).firstMs() == Long.MAX_VALUE);
   }
 }
