@@ -33,7 +33,7 @@ class BillShortfallsTest {
   private static OrderStream stream(String windows, UnaryOperator<String> rewrite) {
     String sql =
         "SELECT shop, SUM(price) AS revenue FROM orders GROUP BY %s, shop".formatted(windows);
-    OrderStream stream = new OrderStream(sql, false, 5, 500, 1);
+    OrderStream stream = new OrderStream(sql, true, 5, 500, 1);
     stream.rewrite = rewrite;
     stream.run(30, pane -> OrderStream.Reading.EXACT);
     return stream;
@@ -160,10 +160,12 @@ class BillShortfallsTest {
   void eventsThatAQueryDoesNotSelectHideNoneOfItsInvalidOnes() {
     BillShortfalls its = withOneShopUnpriced("WHERE shop = 'rare'");
     BillShortfalls anothers = withOneShopUnpriced("WHERE shop = 's1'");
+    BillShortfalls ruledOut = withOneShopUnpriced("WHERE shop = 's1' AND price > 0");
 
     assertThatThrownBy(() -> its.requireWithin(0.001, List.of()))
         .hasMessageContaining("--accept invalid_input.");
     assertThatNoException().isThrownBy(() -> anothers.requireWithin(0.001, List.of()));
+    assertThatNoException().isThrownBy(() -> ruledOut.requireWithin(0.001, List.of()));
   }
 
   @Test
@@ -177,13 +179,14 @@ class BillShortfallsTest {
         .isThrownBy(() -> bill.requireWithin(0.0012, List.of(ShortfallCause.LATE_INPUT)));
   }
 
-  @Test
-  void invalidEventsAreCountedOnceAndRefuseOnlyPastTheTolerance() {
+  @ParameterizedTest
+  @ValueSource(strings = {"s1 junk", " junk"})
+  void invalidEventsAreCountedOnceAndRefuseOnlyPastTheTolerance(String junk) {
     AtomicInteger orders = new AtomicInteger();
     BillShortfalls bill =
         stream(
                 "HOP(log_time, INTERVAL '2' SECOND, INTERVAL '8' SECOND)",
-                order -> orders.incrementAndGet() % 1000 == 0 ? "s1 junk" : order)
+                order -> orders.incrementAndGet() % 1000 == 0 ? junk : order)
             .shortfalls(FROM_MS, TO_MS);
 
     assertThat(bill.all())
@@ -191,7 +194,11 @@ class BillShortfallsTest {
         .extracting(Shortfall::explanation)
         .asString()
         .startsWith("15 of the 15000");
-    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
+    if (junk.startsWith("s1")) { // Its key makes all of it one group's.
+      assertThatThrownBy(() -> bill.requireWithin(0.001, List.of())).hasMessageContaining("[s1]");
+    } else {
+      assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
+    }
     assertThatThrownBy(() -> bill.requireWithin(0.0009, List.of()))
         .hasMessageContaining("--accept invalid_input.");
   }

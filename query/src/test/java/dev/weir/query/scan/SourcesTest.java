@@ -348,6 +348,7 @@ class SourcesTest {
     assertThat(counted(0, 5000).needsInput(0.001, List.of())).isTrue();
     assertThat(counted(0, 5000).needsInput(0.001, List.of(ShortfallCause.LATE_INPUT))).isFalse();
     assertThat(counted(0, 500).needsInput(0.001, List.of())).isFalse();
+    assertThat(counted(5000, 5000).needsInput(0.001, List.of())).isTrue();
   }
 
   private BillShortfalls counted(long invalid, long late) {
