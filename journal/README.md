@@ -207,6 +207,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Debezium's Avro delete of row 25 blanked row 2 (TABLES-13)](bug-binary-delete-hits-another-row.md)
 - [Debezium's `__deleted` was ignored in Avro (TABLES-3)](bug-binary-deleted-flag.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
+- [A breakdown had no row for a part that lost every event (TOLERANCE-2)](bug-breakdown-lacks-a-lost-part.md)
 - [A breakdown with many values had no recount (STRESS-5)](bug-breakdown-too-large.md)
 - [SAMPLING-4: a campaign's total missed when its burst was skipped](bug-burst-without-a-row.md)
 - [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
@@ -278,6 +279,8 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A topic's first abort was counted as events if it was all skipped (KNOWN-22)](bug-first-abort.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
 - [A node went by its own clock if no broker stamped in 3 s](bug-first-clock-reading.md)
+- [KNOWN-9: dear events of a kind never seen can all be skipped](bug-first-dear-events.md)
+- [SAMPLING-6: the first window that skipped missed a lump that every window had](bug-first-window-that-skips.md)
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
 - [A float's value depended on the JDK (VALUES-12)](bug-float-by-java.md)
@@ -285,6 +288,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [Totals, bills and queries disagreed about what is whole](bug-four-tolerances.md)
+- [A pending change of the job ended a gateway's thread (ROLLUPS-11)](bug-gaps-of-a-pending-version.md)
 - [A gateway lost a result that was damaged on one replica](bug-gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
 - [A gateway that outlived its job barred the next one (OPERATOR-13)](bug-gateway-outlived-its-job.md)
@@ -338,11 +342,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Rollups that Kafka lost were not made again](bug-lost-rollups-not-made-again.md)
 - [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
 - [Totals and bills ran across a change of a join, a zone, a unit or a null_if (MEANING-1)](bug-meaning-of-readings.md)
+- [A merger blocked on its producer's metadata, and stayed ready](bug-merger-blocked-on-metadata.md)
 - [The dashboard said more than the API did](bug-misleading-dashboard.md)
 - [Totals and bills believed results whose SQL had been misread (STORED-1, STORED-2)](bug-misread-results.md)
 - [`weir status` said nothing of a misspelt zone (J-69)](bug-misspelt-zone.md)
 - [A bill hung for ever after the schema registry moved](bug-moved-registry.md)
 - [A breakdown's total was exact and a third too low (GATEWAY-2)](bug-nameless-parts.md)
+- [In event time, other windows' events dilute a bill's tolerance (TOLERANCE-4)](bug-neighbours-dilute-tolerance.md)
 - [Through a view, a nested field was read as a top-level one (VALUES-4)](bug-nested-name-in-view.md)
 - [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
 - [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
@@ -361,6 +367,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A gateway that loaded an older build's sums gave another pace (GATEWAY-23)](bug-older-sums-pace.md)
 - [One source's loss stopped every query's recount (J-60)](bug-one-lost-source.md)
 - [Tumbling windows overlapped at a change of their offset (CHANGE-2)](bug-overlap-at-a-change.md)
+- [Blocks overlapped their buffers, against Arrow's format](bug-overlapping-buffers.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [Recounts that were owed were never made once recounts were turned off](bug-owed-recounts.md)
 - [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
@@ -380,15 +387,20 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
+- [weir query --within says "Exact" though its search for late events was cut short (TOLERANCE-3)](bug-query-cuts-late-search.md)
 - [`weir query --within` did not end while the registry was down (CONNECTORS-1)](bug-query-waits-for-registry.md)
+- [Three of seven brokers passed for a majority](bug-quorum-of-five.md)
+- [With two brokers, the loss of either stopped every result](bug-quorum-of-two.md)
 - [A quotient inside CASE or COALESCE was rounded in each event (UNIONS-2)](bug-quotient-in-choice.md)
 - [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
 - [Events too rare for a sample to show (BOUNDS-1, BOUNDS-8, KNOWN-9, KNOWN-22)](bug-rare-events.md)
+- [A deposed leader sent a reader back to the start](bug-reader-sent-back.md)
 - [A merger was ready though nothing was published (OPERATOR-12)](bug-ready-without-results.md)
 - [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
 - [Retention deleted a test's record (J-79)](bug-record-from-1970.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
 - [A recount that one gateway passed over was used by none (STRESS-6)](bug-recount-passed-over.md)
+- [A recount can be refused during a split (QUORUM-3)](bug-recount-refused-in-a-split.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
 - [Composed recounts were not written again if the composers' ledger was deleted with them](bug-recounts-and-ledger-deleted.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
@@ -402,6 +414,8 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [Replay ended at a window whose rows were gone (TABLES-20)](bug-replay-without-rows.md)
 - [J-10: replicas that were cut off together vouched for each other](bug-replicas-cut-off-together.md)
+- [A new column restores an older row if the newest record has expired (TABLES-26)](bug-reread-restores-an-older-row.md)
+- [Reading a table again brought back the value before an unreadable one (TABLES-25)](bug-reread-revives-a-value.md)
 - [Another spelling of an expression cut an unchanged query's totals](bug-respelt-expression.md)
 - [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
 - [A displaced row won again in the next chapter (TABLES-15)](bug-restated-row-wins.md)
@@ -419,6 +433,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`ROUND` wrapped round near 2⁶³](bug-round-wraps.md)
 - [A rounded decimal became `13.00` as text, and not `13`](bug-rounded-decimal-as-text.md)
 - [SAMPLING-5: rows that were chosen for being large missed their bounds](bug-rows-chosen-by-luck.md)
+- [A bad event that WHERE rules out refused a bill (TOLERANCE-1)](bug-ruled-out-event-refuses.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
 - [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
@@ -433,6 +448,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Far from Kafka, a claim took up to 36 s and healthy mergers fenced each other (PUBLISH-22)](bug-slow-claims.md)
 - [No recount came while one broker's clock was far behind (INPUT-16)](bug-slow-clock-no-recount.md)
 - [A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)](bug-slow-fetch.md)
+- [A far node took minutes to cut its missed boundaries](bug-slow-missed-cuts.md)
 - [A standby could not tell a slow composer from a dead one (COMPOSE-19)](bug-slow-or-dead-composer.md)
 - [A URL hung a reader (QUERY-2, KNOWN-2)](bug-slow-patterns.md)
 - [Under `--exact`, a run of gaps held results up for minutes (EXACT-1, J-36)](bug-slow-rereads.md)
@@ -446,6 +462,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
 - [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
 - [Events stamped inside a final window](bug-stragglers.md)
+- [Counting stragglers in the next window](stragglers-in-the-next-window.md)
 - [A gateway refused its own stream ids after shards were raised](bug-stream-ids-after-more-shards.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
