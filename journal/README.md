@@ -462,7 +462,6 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
 - [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
 - [Events stamped inside a final window](bug-stragglers.md)
-- [Counting stragglers in the next window](stragglers-in-the-next-window.md)
 - [A gateway refused its own stream ids after shards were raised](bug-stream-ids-after-more-shards.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
@@ -523,6 +522,8 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
 - [`last=yesterday` was always stale (ROLLUPS-10)](bug-yesterday-stale.md)
+- [A young job forgot a doubt whose topic was deleted (DOUBT-1)](bug-young-job-forgets-doubt.md)
+- [Counting stragglers in the next window](stragglers-in-the-next-window.md)
 - [A trial of `weir query`, `weir remove` and the dashboard](trial-of-query-and-remove.md)
 - [A trial of sketches, the reader by columns, compacted tables and zones](trial-of-sketches-and-reader.md)
 

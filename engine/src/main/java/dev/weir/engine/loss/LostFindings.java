@@ -1,11 +1,13 @@
 package dev.weir.engine.loss;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.engine.JobHistory;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -38,12 +40,41 @@ record LostFindings(KafkaSettings kafka, Admin admin, int source) {
       long sinceMs = KafkaFutures.await(last.partitionResult(results)).timestamp() - FIRST_ENDS_MS;
       return new TimeSearch(admin)
           .first(results, 0)
-          .filter(first -> first.stampMs() <= sinceMs)
-          .map(any -> history.jobAt(sinceMs))
-          .filter(job -> !job.rules().isBeforeFormat4() && source < job.sources().count())
+          .filter(any -> keepsWatch(history.jobAt(sinceMs)))
+          .filter(first -> first.stampMs() <= sinceMs || hasChangedLeader(history))
           .isPresent();
     } catch (UnknownTopicOrPartitionException noResults) {
       return false;
     }
+  }
+
+  private boolean keepsWatch(Job job) {
+    return !job.rules().isBeforeFormat4() && source < job.sources().count();
+  }
+
+  /** Even a young job had something to record, if an event of its time has outlived its leader. */
+  private boolean hasChangedLeader(JobHistory history) {
+    Job job = history.outline(history.latest());
+    String input = job.topics().get(source);
+    var created =
+        new TimeSearch(admin)
+            .first(new TopicPartition(new TopicNames(job.namespace()).job(), 0), 0);
+    var since = OffsetSpec.forTimestamp(created.map(first -> first.stampMs()).orElse(0L));
+    return KafkaFutures.await(admin.describeTopics(List.of(input)).allTopicNames())
+        .get(input)
+        .partitions()
+        .stream()
+        .map(each -> new TopicPartition(input, each.partition()))
+        .anyMatch(
+            each ->
+                epochAt(each, since)
+                    .filter(then -> then < epochAt(each, OffsetSpec.latest()).orElse(0))
+                    .isPresent());
+  }
+
+  private Optional<Integer> epochAt(TopicPartition partition, OffsetSpec place) {
+    return KafkaFutures.await(
+            admin.listOffsets(Map.of(partition, place)).partitionResult(partition))
+        .leaderEpoch();
   }
 }
