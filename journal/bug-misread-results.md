@@ -14,8 +14,7 @@ those refuse the file. Nodes raise such a job's format as soon as no old node ru
 A header on each result would have been finer, but an old reader can feed a new merger, and rollups would need the mark too.
 
 **Cost.** Such a job cannot be rolled back. A query is judged by its text, so one whose events never met the misreading loses its old exact totals too. `--accept misread` bills from
-them. A Protobuf wrapper is noticed only in a schema that the job file has, and not in a registry's. A job that format 5 refuses goes on publishing
-results as before, until its file is mended. A hopping window that spans the raise keeps its older panes.
+them. A Protobuf wrapper is noticed only in a schema that the job file has, and not in a registry's. A job that format 5 refuses [has no bounds](bug-refused-stored-file.md) until its file is mended. A hopping window that spans the raise keeps its older panes.
 
 **Tests.** `StoredJobsIT.whatFormat4MisreadIsNeitherCalledExactNorBilled`, on a disk that `04f58b82` wrote, whose recorded bill fails the test's check.
 `SqlMeaningTest.onlyAQueryThatFormat4MisreadIsDisbelieved`.

@@ -194,6 +194,12 @@ public record Job(
     return misreadings.containsKey(query.name());
   }
 
+  /** Whether this build too misreads it, for as long as the stored file is in force. */
+  public boolean staysMisread(Query query) {
+    return misreadings.getOrDefault(query.name(), Set.of()).stream()
+        .anyMatch(Misreading::needsNewFile);
+  }
+
   /** The same job, knowing which source each of a running job's partitions is of. */
   public Job numberedBy(Sources.Numbering numbering) {
     return with(fields, queries, labelsPerStratum, shards, sources.numberedBy(numbering));

@@ -189,7 +189,8 @@ public record Result(
     INVALID_INPUT,
     UNCERTAIN_CUT,
     LATE_INPUT,
-    TOO_MANY_GROUPS
+    TOO_MANY_GROUPS,
+    MISREAD
   }
 
   /** What a row's bounds rest on. */

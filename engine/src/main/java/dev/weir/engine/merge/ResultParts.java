@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
@@ -49,6 +50,7 @@ public final class ResultParts {
   private final ResultBlock.Heading heading;
   private final JsonRecordBuilder json = new JsonRecordBuilder();
 
+  private final WindowEdges edges;
   private final UncertainCutAnswer doubted;
   private final boolean isSelective;
   private final Map<String, SubsetCounts> bySource;
@@ -95,7 +97,12 @@ public final class ResultParts {
     this.query = query;
 
     Query ofJob = SignedSumAnswer.stated(job, query);
-    doubted = new UncertainCutAnswer(job, ofJob, this.result.edges());
+    // A misread query may count any other events than the right ones, as one with no cuts may.
+    boolean isMisread = job.staysMisread(ofJob);
+    edges = isMisread ? WindowEdges.UNKNOWN : this.result.edges();
+    doubted =
+        new UncertainCutAnswer(
+            job, ofJob, edges, isMisread ? Result.Reason.MISREAD : Result.Reason.UNCERTAIN_CUT);
     isSelective = ofJob.isSelective();
     heading =
         new ResultBlock.Heading(
@@ -193,9 +200,9 @@ public final class ResultParts {
    */
   private byte[] allowingForCuts(
       Supplier<JsonRecordBuilder> wide, Supplier<JsonRecordBuilder> asCut) {
-    if (result.edges().isSound()) {
+    if (edges.isSound()) {
       return asCut.get().raw(END).take();
-    } else if (!result.edges().isKnown()) {
+    } else if (!edges.isKnown()) {
       return wide.get().raw(END).take();
     }
     wide.get().raw(",\"as_cut\":");
@@ -280,7 +287,7 @@ public final class ResultParts {
   private ResultBlock rows(Result.Answer answer, BitSet uncertain) {
     int measures = heading.measures().size();
     var asCut = new ResultBlock.Rows(ResultRows.of(measures, answer.rows()), uncertain);
-    if (result.edges().isSound()) {
+    if (edges.isSound()) {
       return new ResultBlock(heading, asCut, Optional.empty());
     }
     BitSet inDoubt = (BitSet) uncertain.clone();
@@ -289,7 +296,7 @@ public final class ResultParts {
     return new ResultBlock(
         heading,
         new ResultBlock.Rows(ResultRows.of(measures, widened), inDoubt),
-        Optional.of(asCut).filter(any -> result.edges().isKnown()));
+        Optional.of(asCut).filter(any -> edges.isKnown()));
   }
 
   private JsonRecordBuilder window(SignedSumAnswer signed, int shards) {
@@ -332,7 +339,7 @@ public final class ResultParts {
     if (!bySource.isEmpty()) {
       countsBySource(first);
     }
-    if (result.edges().isKnown() && !result.edges().isSound()) {
+    if (edges.isKnown() && !edges.isSound()) {
       doubt(field("start_doubt"), result.edges().start());
       doubt(field("end_doubt"), result.edges().end());
     }

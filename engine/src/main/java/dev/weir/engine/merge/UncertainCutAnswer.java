@@ -23,11 +23,13 @@ final class UncertainCutAnswer {
   private final List<ResultColumn> columns;
   private final double target;
   private final EdgeAllowance allowance;
+  private final Reason cause;
 
   /** Rows share their sets of reasons. */
   private final Map<Set<Reason>, Set<Reason>> shared = new HashMap<>();
 
-  UncertainCutAnswer(Job job, Query query, WindowEdges edges) {
+  UncertainCutAnswer(Job job, Query query, WindowEdges edges, Reason cause) {
+    this.cause = cause;
     columns = query.columns();
     target = query.stated().target();
     allowance = new EdgeAllowance(job, columns.stream().map(ResultColumn::measure).toList(), edges);
@@ -70,7 +72,7 @@ final class UncertainCutAnswer {
   }
 
   private Set<Reason> flagged(Set<Reason> reasons, boolean onTarget) {
-    Set<Reason> more = EnumSet.of(Reason.UNCERTAIN_CUT);
+    Set<Reason> more = EnumSet.of(cause);
     more.addAll(reasons);
     if (!onTarget) {
       more.add(Reason.ACCURACY);

@@ -230,7 +230,10 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
     }
     long dividend = valueOf(quotient.getLeftExpression());
     long divisor = valueOf(quotient.getRightExpression());
-    if (divisor == 0 || dividend % divisor == 0 || !schema.cures(Misreading.WHOLE_QUOTIENT)) {
+    if (divisor == 0
+        || dividend % divisor == 0
+        || !schema.cures(
+            dividend / divisor == 0 ? Misreading.ZERO_QUOTIENT : Misreading.WHOLE_QUOTIENT)) {
       return Optional.empty();
     } else if (dividend / divisor == 0) {
       throw new SqlException(

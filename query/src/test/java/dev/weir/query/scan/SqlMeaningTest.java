@@ -353,19 +353,6 @@ class SqlMeaningTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: STORED-2, a stored job whose file is now refused keeps its misreading",
-      withExceptions = AssertionError.class)
-  void aJobOfFormat4DoesNotIgnoreAJoinedView() {
-    String sql =
-        "WITH owners AS (SELECT * FROM owners WHERE id = 'b') SELECT g, COUNT(*) FROM wins JOIN owners ON g = id GROUP BY W, g";
-    Job stored =
-        SourcesTest.numbered(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)));
-
-    assertThat(result(stored, WINS, FEES)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "Known issue: STORED-1, some misreadings do not show in a job's text",
       withExceptions = AssertionError.class)
   void resultsOfFormat4ThatTookAFailureForAValueAreDisbelieved() {

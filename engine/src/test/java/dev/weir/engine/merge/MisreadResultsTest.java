@@ -1,0 +1,65 @@
+package dev.weir.engine.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.core.merge.Result;
+import dev.weir.engine.block.ResultBlock;
+import dev.weir.query.JobFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MisreadResultsTest {
+  private static final String FILE =
+      """
+      topic: wins
+      fields: {g: {type: text}}
+      tables:
+        owners: {columns: {id: {type: text}, name: {type: text}}, rows: [[a, one], [b, two]]}
+      queries:
+        q:
+          sql: >
+            %sSELECT g, COUNT(*) AS n, COUNT(*) %s AS m FROM wins JOIN owners ON wins.g = owners.id
+            GROUP BY TUMBLE(PROCTIME(), INTERVAL '10' SECOND), g
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          WITH owners AS (SELECT * FROM owners WHERE id = 'b') | * 1 | true
+          "" | + 1 / 100 | true
+          "" | * 1 | false
+          """)
+  void aStoredFileThatIsNowRefusedPromisesNothing(String view, String term, boolean isRefused) {
+    Job job = JobFile.parse(FILE.formatted(view, term), JobFileRules.ofFormat(4));
+    var row =
+        new Result.Row(
+            List.of("a"), List.of(Bound.exact(2), Bound.exact(2)), Result.Basis.EXACT, Set.of());
+    var answer =
+        new Result.Answer(
+            job.queries().get(0).stated(),
+            List.of(row),
+            Map.of("n", new Result.Unlisted(0, 0)),
+            Set.of());
+    var result = new Result(0, 0, 2, 2, 0, OptionalLong.of(0), 0, 0, List.of(answer));
+
+    List<byte[]> parts = ResultParts.of(job, 1, result, List.of(false));
+
+    byte[] json = ResultBlock.parse(ByteBuffer.wrap(parts.get(0))).orElseThrow().jsonRows().get(0);
+    assertThat(new String(json, UTF_8))
+        .contains(isRefused ? "\"estimate\":2,\"low\":0,\"high\":null" : "\"low\":2,\"high\":2");
+    assertThat(List.of(json, parts.get(1)))
+        .allMatch(record -> new String(record, UTF_8).contains("\"misread\"") == isRefused);
+  }
+}
