@@ -137,12 +137,14 @@ final class QueryCommand implements Callable<Integer> {
         evidence.whyNotWhole(query.openMs(), query.closeMs()).ifPresent(QueryCommand::refuse);
       }
       Reading reading = read(kafka, input, query, limitMs);
+      if (reading.located().trustsStamps() && !acceptsDeletion) {
+        checkStamps(evidence.hasDeletedSince(query.openMs()));
+      }
       AdHocAnswer answer = reading.answer();
       if (answer.isExact()) {
         query
             .ofRestOfLog()
-            .ifPresent(
-                rest -> answer.read().countLate(read(kafka, input, rest, limitMs).answer().read()));
+            .ifPresent(rest -> answer.countLate(read(kafka, input, rest, limitMs).answer()));
       }
       BillShortfalls shortfalls = judge(answer, evidence, job.tolerance());
       explainRange(query, input, reading.located());
@@ -175,6 +177,18 @@ final class QueryCommand implements Callable<Integer> {
 
   private static void refuse(String why) {
     throw new SetupException(why + " To answer from what the log holds, give --retained-only.");
+  }
+
+  /** A run of late records at the start of a log makes it look older than it is. */
+  private static void checkStamps(Optional<Boolean> hasDeleted) {
+    if (hasDeleted.isEmpty()) {
+      note(
+          "The log has deleted older records, and only producers' timestamps say that none was of this"
+              + " range. If its oldest records came late, the answer may be short.");
+    } else if (hasDeleted.get()) {
+      refuse(
+          "The log may have deleted events of this range: it lacks offsets that the job read since.");
+    }
   }
 
   private void requireStart(AdHocInput.Located located) {

@@ -2,6 +2,8 @@ package dev.weir.core.adhoc;
 
 import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.Shortfall;
+import dev.weir.core.recount.ShortfallCause;
 import java.util.List;
 import java.util.SortedMap;
 
@@ -22,6 +24,19 @@ public record AdHocAnswer(
 
   public boolean isExact() {
     return rounds == ofRounds;
+  }
+
+  /** Takes in the late events among all later records, which may have been read only in part. */
+  public void countLate(AdHocAnswer ofRest) {
+    read.countLate(ofRest.read);
+    if (!ofRest.isExact()) {
+      read.note(
+          new Shortfall(
+              ShortfallCause.LATE_INPUT,
+              Shortfall.UNKNOWN,
+              "Only %d%% of the later records were searched for late events. Allow more time or rounds."
+                  .formatted((int) (100 * ofRest.shareRead()))));
+    }
   }
 
   public double shareRead() {

@@ -10,6 +10,7 @@ import dev.weir.core.job.GroupMap;
 import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactGroup;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.InvalidTiming;
 import dev.weir.core.sample.EventBatch;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -56,6 +57,12 @@ public final class RoundSums {
     public EventTiming timingOf(long paneStartMs, Event event, Decoder.KafkaRecord record) {
       return classifier.timingOf(paneStartMs, event, record);
     }
+
+    @Override
+    public InvalidTiming timingOfInvalid(
+        long paneStartMs, Event event, Decoder.KafkaRecord record) {
+      return classifier.timingOfInvalid(paneStartMs, event, record);
+    }
   }
 
   /** Call it first if the sums may be part of an estimate. Each round needs its own number. */
@@ -78,9 +85,22 @@ public final class RoundSums {
     totals.beginPartition(next.partition());
   }
 
+  /**
+   * Notes a stamp of the block's partition that its next batches come after. As in a job, a pane
+   * begins with the first broker's stamp that reaches it, even if the clock then steps back.
+   */
+  public void follow(long stampMs) {
+    if (times.clamps() && stampMs > times.fromMs()) {
+      times =
+          new PaneRuns.Times(
+              Math.min(stampMs, times.toMs() - 1), times.toMs(), times.paneMs(), true);
+    }
+  }
+
   /** Adds what a batch has of the block. */
   public void add(EventBatch batch) {
     if (batch.events() > 0) {
+      follow(batch.timestampMs());
       for (PaneRuns runs = new PaneRuns(batch, block, times); runs.nextRun(); ) {
         totals.add(runs.paneStartMs(), runs);
       }

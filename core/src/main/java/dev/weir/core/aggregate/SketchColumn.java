@@ -8,6 +8,8 @@ import dev.weir.core.sketch.Sketch;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -26,6 +28,9 @@ public final class SketchColumn implements StateColumn {
   private SketchColumn drawn;
 
   private long draw;
+
+  /** Null unless it {@linkplain #keepItems keeps} some group's. */
+  private Map<Integer, ItemCounts> items;
 
   public SketchColumn(Aggregate aggregate) {
     this.aggregate = aggregate;
@@ -52,9 +57,26 @@ public final class SketchColumn implements StateColumn {
   public void add(int group, long item) {
     take(group).add(item);
     sketchBytes += sketches[group].heapBytes();
+    if (keepsItems(group)) {
+      items.get(group).add(item, 1);
+    }
     if (drawn != null) {
       drawnWith(group).add(group, item, 1, draw);
     }
+  }
+
+  /**
+   * Makes a group that has no items yet {@link #exact}, at a cost in memory that nothing bounds.
+   * Any group that is merged with it must keep its items too. They are neither written nor
+   * retained.
+   */
+  public void keepItems(int group) {
+    items = items == null ? new HashMap<>() : items;
+    items.computeIfAbsent(group, any -> new ItemCounts());
+  }
+
+  private boolean keepsItems(int group) {
+    return items != null && items.containsKey(group);
   }
 
   /** Has the items from now on be {@link #drawn} as well, as one draw of a sample. */
@@ -93,6 +115,10 @@ public final class SketchColumn implements StateColumn {
     if (theirs != null) {
       merge(group, theirs);
     }
+    if (other instanceof SketchColumn its && its.keepsItems(itsGroup)) {
+      keepItems(group);
+      items.get(group).addAll(its.items.get(itsGroup));
+    }
     if (other instanceof SketchColumn its && its.drawn != null) {
       drawnWith(group).merge(group, its.drawnWith(itsGroup), itsGroup);
     }
@@ -130,10 +156,12 @@ public final class SketchColumn implements StateColumn {
     return sketches[group] == null ? SketchBounds.newSketch(aggregate.kind()) : sketches[group];
   }
 
-  /** All that a sketch knows is its estimate. */
+  /** Only an estimate, unless the group's items are kept. */
   @Override
   public Optional<BigDecimal> exact(int group) {
-    return estimate(aggregate, get(group));
+    return keepsItems(group)
+        ? items.get(group).valueOf(aggregate)
+        : estimate(aggregate, get(group));
   }
 
   /** In whole units. */

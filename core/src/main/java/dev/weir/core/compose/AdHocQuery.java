@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -91,6 +92,11 @@ public final class AdHocQuery {
         .map(any -> new AdHocQuery(job(), range.fromMs(), range.toMs(), true));
   }
 
+  /** Whether it matters in which pane of the range an event is. */
+  public boolean tellsPanesApart() {
+    return windows.isPresent() && !isOfRest;
+  }
+
   public CompiledJob compiled() {
     return compiled;
   }
@@ -132,7 +138,9 @@ public final class AdHocQuery {
   }
 
   public ExactTotals.Classifier classifier() {
-    return windows.map(all -> all.classifier(version)).orElse(ExactTotals.Classifier.ALL_ALIKE);
+    return windows
+        .map(all -> all.classifier(version, Set.of()))
+        .orElse(ExactTotals.Classifier.ALL_ALIKE);
   }
 
   /** The periods in which events of some classes count, perhaps with repeats. */
@@ -179,18 +187,14 @@ public final class AdHocQuery {
     boolean isChosenByBounds = isSelective() && this.sums.hasSketches();
     sums.forEach(
         (group, its) -> {
-          var own = evaluator(group, its, confidenceOfSums(1));
-          var joint = isChosenByBounds ? evaluator(group, its, confidenceOfSums(sums.size())) : own;
+          var own = columns.bounded(group, List.of(its), confidenceOfSums(1));
+          var joint =
+              isChosenByBounds
+                  ? columns.bounded(group, List.of(its), confidenceOfSums(sums.size()))
+                  : own;
           candidates.add(new HavingAndTopNSelector.Candidate(joint, own, true));
         });
     return select(candidates, Optional.empty());
-  }
-
-  private ExactOrIntervalNumber value(Measure measure, ExactGroup group, double confidence) {
-    return measure.numerator().isSketch()
-        ? ComputedColumns.value(
-            measure, each -> boundOf(each, group.sketch(aggregates().indexOf(each)), confidence))
-        : columns.value(measure, group.values());
   }
 
   /**
@@ -227,12 +231,6 @@ public final class AdHocQuery {
         stated.measures().stream()
             .map(each -> ComputedColumns.value(each, sum -> bounds.get(aggregates().indexOf(sum))))
             .toList();
-    return new PostAggregateEvaluator(job(), stated.groupBy(), group, measures);
-  }
-
-  private PostAggregateEvaluator evaluator(List<String> group, ExactGroup its, double confidence) {
-    Query stated = composition.stated();
-    var measures = stated.measures().stream().map(each -> value(each, its, confidence)).toList();
     return new PostAggregateEvaluator(job(), stated.groupBy(), group, measures);
   }
 

@@ -2,19 +2,21 @@ package dev.weir.core.compose;
 
 import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.aggregate.SketchColumn;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.recount.ExactGroup;
-import dev.weir.core.sketch.Sketch;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +26,9 @@ import java.util.stream.Stream;
  * its factor, and the columns are computed from them once.
  */
 final class BilledColumns {
+
+  /** The confidence at which a distinct count's bound may decide a row of a bill. */
+  private static final double SURE = 1 - 1e-9;
 
   private final QueryVersion newest;
   private final ComposedQuery composition;
@@ -106,12 +111,63 @@ final class BilledColumns {
       case SUM -> values.reduce(BigDecimal::add);
       case MIN -> values.reduce(BigDecimal::min);
       case MAX -> values.reduce(BigDecimal::max);
-      case PERCENTILE, DISTINCT -> {
-        Sketch all = SketchBounds.newSketch(aggregate.kind());
-        rows.forEach(row -> all.merge(row.sketch(index)));
-        yield SketchColumn.estimate(aggregate, all);
-      }
+      case PERCENTILE, DISTINCT -> merged(rows, index).exact(0);
     };
+  }
+
+  private SketchColumn merged(List<ExactGroup> rows, int index) {
+    var all = new SketchColumn(aggregates.get(index));
+    all.reserve(1);
+    rows.forEach(row -> all.merge(0, row.columns().get(index), row.number()));
+    return all;
+  }
+
+  /** Whether a percentile or a distinct count decides which groups have rows. */
+  boolean selectsBySketch() {
+    return aggregatesOf(selectingMeasures()).anyMatch(Aggregate::isSketch);
+  }
+
+  /** The groups whose sketches do not settle whether they have a row, or what rank it shows. */
+  List<List<String>> undecided(Map<List<String>, List<ExactGroup>> groups) {
+    List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
+    groups.forEach(
+        (group, its) ->
+            candidates.add(new HavingAndTopNSelector.Candidate(bounded(group, its, SURE), true)));
+    boolean showsRank =
+        columns.stream().anyMatch(each -> each.value() instanceof PostAggregateExpression.Rank);
+    List<List<String>> found = new ArrayList<>();
+    new HavingAndTopNSelector(composition)
+        .select(
+            candidates,
+            Optional.empty(),
+            selected -> {
+              if (selected.uncertain() || (showsRank && !selected.rank().isExact())) {
+                found.add(selected.row().group());
+              }
+            });
+    return found;
+  }
+
+  /** One group's rows added up. Only its sketches have bounds. */
+  PostAggregateEvaluator bounded(List<String> group, List<ExactGroup> rows, double confidence) {
+    Query stated = composition.stated();
+    List<BigDecimal> sums = total(rows);
+    Function<Aggregate, Bound> ofSketch =
+        each ->
+            SketchBounds.bare(
+                merged(rows, aggregates.indexOf(each)).get(0),
+                newest.job(),
+                Measure.of("", each),
+                confidence);
+    var measures =
+        stated.measures().stream()
+            .map(
+                each ->
+                    each.numerator().isSketch()
+                        ? ComputedColumns.value(each, ofSketch)
+                        : value(each, sums))
+            .toList();
+    return new PostAggregateEvaluator(newest.job(), stated.groupBy(), group, measures);
   }
 
   /** Applies {@code HAVING}, top-N and the columns to the rows of such a query. */
@@ -139,7 +195,7 @@ final class BilledColumns {
   }
 
   /** A ratio stays a fraction, so that a column is rounded only once, as it is in a result. */
-  ExactOrIntervalNumber value(Measure measure, List<BigDecimal> sums) {
+  private ExactOrIntervalNumber value(Measure measure, List<BigDecimal> sums) {
     ExactOrIntervalNumber top = value(measure.numerator(), sums).times(measure.factor());
     return measure.denominator().map(d -> top.times(value(d, sums).reciprocal())).orElse(top);
   }

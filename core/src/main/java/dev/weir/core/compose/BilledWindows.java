@@ -9,9 +9,11 @@ import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.InvalidTiming;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -91,8 +93,10 @@ final class BilledWindows {
   /**
    * Classifies each event by the first and last of these windows in which it counts. Their indexes
    * are the high and the low half of the class's number.
+   *
+   * @param undecided the groups of which sketches say too little
    */
-  ExactTotals.Classifier classifier(QueryVersion reading) {
+  ExactTotals.Classifier classifier(QueryVersion reading, Set<List<String>> undecided) {
     ComposedQuery ofVersion = reading.composition();
     Optional<EventTimeSlotFormula> formula =
         ofVersion
@@ -111,7 +115,44 @@ final class BilledWindows {
             ? EventTiming.COUNTED
             : timing(ofVersion, paneMs, event, timeOf(formula.get().timeField(), event, record));
       }
+
+      @Override
+      public InvalidTiming timingOfInvalid(long paneMs, Event event, Decoder.KafkaRecord record) {
+        if (formula.isEmpty()) {
+          return InvalidTiming.OWN;
+        }
+        int field = formula.get().timeField();
+        boolean isGood =
+            field == EventTimeSlotFormula.RECORD_TIME
+                || (event.hasBadFields() && !event.isBad(field));
+        long wildFromMs = paneMs + reading.job().windowLengthMs() + formula.get().earlinessMs();
+        return invalidTiming(
+            paneMs, isGood ? timeOf(field, event, record) : OptionalLong.empty(), wildFromMs);
+      }
+
+      @Override
+      public boolean needsItemsOf(List<String> group) {
+        return undecided.contains(group);
+      }
     };
+  }
+
+  private boolean holds(long timeMs) {
+    return fromMs <= timeMs && timeMs < toMs;
+  }
+
+  private InvalidTiming invalidTiming(long paneMs, OptionalLong time, long wildFromMs) {
+    if (time.isEmpty()) {
+      return holds(paneMs) ? InvalidTiming.OWN : InvalidTiming.NEARBY;
+    }
+    long timeMs = time.getAsLong();
+    boolean mayBeWrong =
+        timeMs >= wildFromMs
+            || (paneMs >= composition.closeMs(windows.lastEndHolding(timeMs))
+                && EventTiming.ofEarlier(timeMs, paneMs).isLacking());
+    return holds(timeMs) || (holds(paneMs) && mayBeWrong)
+        ? InvalidTiming.OWN
+        : InvalidTiming.ELSEWHERE;
   }
 
   private static OptionalLong timeOf(int field, Event event, Decoder.KafkaRecord record) {
@@ -125,8 +166,7 @@ final class BilledWindows {
   }
 
   private long runOf(ComposedQuery ofVersion, long paneMs, Event event) {
-    Optional<Long> sliceMs =
-        sliceOf(ofVersion, paneMs, event).filter(ms -> fromMs <= ms && ms < toMs);
+    Optional<Long> sliceMs = sliceOf(ofVersion, paneMs, event).filter(this::holds);
     if (sliceMs.isEmpty()) {
       return ExactTotals.Classifier.LEFT_OUT;
     }
@@ -142,14 +182,14 @@ final class BilledWindows {
   private EventTiming timing(ComposedQuery ofVersion, long paneMs, Event event, OptionalLong time) {
     long slot = event.number(ofVersion.eventTime().orElseThrow().slotField());
     long timeMs = time.orElse(Long.MAX_VALUE);
-    if (fromMs <= timeMs && timeMs < toMs) {
+    if (holds(timeMs)) {
       long run = runOf(ofVersion, paneMs, event);
       long first = indexOf(Math.max(firstEndMs, windows.endAfter(timeMs)));
       if (run != ExactTotals.Classifier.LEFT_OUT && run >>> Integer.SIZE <= first) {
         return EventTiming.COUNTED;
       }
       return slot == EventTime.WILD ? EventTiming.AHEAD : EventTiming.LATE;
-    } else if (paneMs < fromMs || paneMs >= toMs) {
+    } else if (!holds(paneMs)) {
       return EventTiming.ELSEWHERE;
     } else if (slot == EventTime.WILD) {
       return time.isEmpty() ? EventTiming.NO_TIME : EventTiming.AHEAD;

@@ -12,9 +12,12 @@ import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -214,12 +217,35 @@ public final class ComposedWindowBill {
 
   /** What must be read, oldest first. */
   public List<Part> parts() {
+    return parts(Set.of());
+  }
+
+  private List<Part> parts(Set<List<String>> undecided) {
     return billed.stream()
-        .flatMap(windows -> versionsIn(windows).stream().map(version -> part(windows, version)))
+        .flatMap(
+            windows ->
+                versionsIn(windows).stream().map(version -> part(windows, version, undecided)))
         .toList();
   }
 
-  private Part part(BilledWindows windows, JobVersions.Version version) {
+  /**
+   * Gives the totals of each part. If sketches cannot tell which groups have rows, it reads again
+   * and keeps every value of those in question.
+   */
+  public List<ExactTotals> read(Function<Part, ExactTotals> reader) {
+    List<ExactTotals> totals = parts().stream().map(reader).toList();
+    Set<List<String>> undecided = Collections.newSetFromMap(new GroupMap<>());
+    if (columns.selectsBySketch()) {
+      billed
+          .get(0)
+          .each()
+          .forEach(window -> undecided.addAll(columns.undecided(groups(totals, window.classes()))));
+    }
+    return undecided.isEmpty() ? totals : parts(undecided).stream().map(reader).toList();
+  }
+
+  private Part part(
+      BilledWindows windows, JobVersions.Version version, Set<List<String>> undecided) {
     Job own = version.compiled().job();
     List<QueryVersion> publishing = windows.publishers();
     boolean isFirst = version.firstMs() < windows.fromMs() || version.endMs() <= windows.toMs();
@@ -245,7 +271,7 @@ public final class ComposedWindowBill {
         splitsPanes,
         inEventTime && holdsTheOpening,
         inEventTime && toMs >= windows.closeMs(),
-        windows.classifier(reading));
+        windows.classifier(reading, undecided));
   }
 
   /** Builds the rows from the totals of all the {@link #parts}. */
@@ -258,15 +284,20 @@ public final class ComposedWindowBill {
         .toList();
   }
 
-  private Map<List<String>, List<BigDecimal>> rows(
+  private static Map<List<String>, List<ExactGroup>> groups(
       List<ExactTotals> totals, LongPredicate classes) {
     Map<List<String>, List<ExactGroup>> parts = new GroupMap<>();
     for (ExactTotals part : totals) {
       part.forEachGroup(
           classes, (group, its) -> parts.computeIfAbsent(group, g -> new ArrayList<>(1)).add(its));
     }
+    return parts;
+  }
+
+  private Map<List<String>, List<BigDecimal>> rows(
+      List<ExactTotals> totals, LongPredicate classes) {
     Map<List<String>, List<BigDecimal>> sums = new GroupMap<>();
-    parts.forEach((group, its) -> sums.put(group, columns.total(its)));
+    groups(totals, classes).forEach((group, its) -> sums.put(group, columns.total(its)));
     return columns.rows(sums);
   }
 }

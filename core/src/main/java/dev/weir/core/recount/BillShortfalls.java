@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** All that a bill may lack, and the one rule for whether it may be printed nevertheless. */
 public final class BillShortfalls {
@@ -32,7 +31,7 @@ public final class BillShortfalls {
   private BillShortfalls(List<ExactTotals> parts, String answer, String whyInvalid) {
     this.answer = answer;
     this.parts = parts;
-    events = sum(ExactTotals::events);
+    events = sum(part -> part.events() - part.events(EventTiming.ELSEWHERE));
     long invalid = sum(ExactTotals::invalid);
     parts.forEach(part -> byGroup.absorb(part.byGroup(), UnaryOperator.identity()));
     parts.forEach(part -> bySource.absorb(part.bySource()));
@@ -92,18 +91,14 @@ public final class BillShortfalls {
   private double shareOf(Shortfall shortfall) {
     return switch (shortfall.cause()) {
       case LATE_INPUT -> shortfall.shareOf(selected);
-      case INVALID_INPUT ->
-          Tolerance.shareOf(
-              sum(ExactTotals::ownInvalid), validSelected() + sum(ExactTotals::ownInvalid));
+      case INVALID_INPUT -> invalidShare();
       default -> shortfall.shareOf(events);
     };
   }
 
-  /** Of any time, since an invalid event's time is not known. */
-  private long validSelected() {
-    return Stream.of(EventTiming.values())
-        .mapToLong(timing -> sum(part -> part.events(timing)))
-        .sum();
+  private double invalidShare() {
+    double invalid = parts.stream().mapToDouble(ExactTotals::ownInvalid).sum();
+    return invalid / Math.max(1, (double) selected + invalid);
   }
 
   public List<Shortfall> all() {

@@ -32,7 +32,7 @@ public enum EventTiming {
   }
 
   /** Whether the bill may lack it. */
-  boolean isLacking() {
+  public boolean isLacking() {
     return this != COUNTED && this != ELSEWHERE && this != LATE_FOR_EARLIER;
   }
 }

@@ -63,6 +63,17 @@ public final class ExactTotals {
     default EventTiming timingOf(long paneStartMs, Event event, Decoder.KafkaRecord record) {
       return EventTiming.COUNTED;
     }
+
+    /** Any of the event's fields may be bad, or all. */
+    default InvalidTiming timingOfInvalid(
+        long paneStartMs, Event event, Decoder.KafkaRecord record) {
+      return InvalidTiming.OWN;
+    }
+
+    /** Whether a group's percentiles and distinct counts must be exact. */
+    default boolean needsItemsOf(List<String> group) {
+      return false;
+    }
   }
 
   private static final List<EventTiming> TIMINGS = List.of(EventTiming.values());
@@ -109,6 +120,7 @@ public final class ExactTotals {
   /** The invalid events that may pass the query's WHERE. */
   private long ownInvalid;
 
+  private final NearbyJunk nearby = new NearbyJunk();
   private long[] usedByKey = {};
   private final InvalidEventOwner owner;
   private final GroupShares byGroup = new GroupShares();
@@ -169,6 +181,10 @@ public final class ExactTotals {
     if (batch.events() > 0) {
       EventBatch.Events at = batch.open();
       decoder.beginBatch(paneStartMs, at);
+      if (classifier != Classifier.ALL_ALIKE) {
+        nearby.beginPane(paneStartMs);
+        bySource.beginPane(paneStartMs);
+      }
       while (at.next()) {
         addEvent(paneStartMs, at);
       }
@@ -189,8 +205,6 @@ public final class ExactTotals {
         eventsWithoutSchema.merge(paneStartMs, 1L, Long::sum);
       }
       unreadableSchema = problem.contains(Decoder.UNREADABLE_SCHEMA) ? problem : unreadableSchema;
-      invalid++;
-      bySource.addInvalid();
     }
     boolean keyed =
         decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields)
@@ -199,7 +213,7 @@ public final class ExactTotals {
       event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
     }
     if (!valid) {
-      noteOwner(keyed);
+      countInvalid(classifier.timingOfInvalid(paneStartMs, event, at), keyed);
       if (compiled.validity().countedAs(rule, event, keyed ? keyFields : null) == null) {
         return;
       }
@@ -211,7 +225,13 @@ public final class ExactTotals {
     boolean isUsed = isAdmitted && valid && count(classifier.timingOf(paneStartMs, event, at));
     if (eventClass != Classifier.LEFT_OUT) {
       spellGroupKey(eventClass);
+      int known = keys.size();
       int key = keys.add(groupKey.array(), 0, groupKey.limit());
+      if (key == known && hasSketches() && classifier.needsItemsOf(valuesAt(groupKey))) {
+        aggregates.stream()
+            .filter(Aggregate::isSketch)
+            .forEach(each -> sketches(each).keepItems(key));
+      }
       countUsed(key, isUsed ? 1 : 0);
       for (int i = 0; i < aggregates.size(); i++) {
         Aggregate aggregate = aggregates.get(i);
@@ -229,7 +249,8 @@ public final class ExactTotals {
   /** Counts the valid event in hand, and says whether it is in all of its windows. */
   private boolean count(EventTiming timing) {
     eventsByTiming[TIMINGS.indexOf(timing)]++;
-    bySource.add(timing);
+    bySource.add(timing, event);
+    nearby.add(timing);
     if (timing.isLacking() && groupFields.length > 0) {
       spellGroupKey(0);
       byGroup.add(valuesAt(groupKey), new UnusedByGroup.Counts(0, 1, 0));
@@ -242,10 +263,19 @@ public final class ExactTotals {
     usedByKey[key] += more;
   }
 
-  private void noteOwner(boolean keyed) {
+  private void countInvalid(InvalidTiming timing, boolean keyed) {
+    if (timing == InvalidTiming.ELSEWHERE) {
+      return;
+    }
+    invalid++;
     owner.take(event, keyed ? keyFields : null);
     if (owner.mayBeSelected()) {
-      ownInvalid++;
+      bySource.addInvalid(timing);
+      if (timing == InvalidTiming.OWN) {
+        ownInvalid++;
+      } else {
+        nearby.addJunk();
+      }
       if (owner.hasGroup()) {
         byGroup.add(owner.group(), new UnusedByGroup.Counts(1, 0, 0));
       }
@@ -253,8 +283,8 @@ public final class ExactTotals {
     owner.release();
   }
 
-  long ownInvalid() {
-    return ownInvalid;
+  double ownInvalid() {
+    return (double) ownInvalid + nearby.ownEvents();
   }
 
   GroupShares byGroup() {
@@ -381,6 +411,7 @@ public final class ExactTotals {
     events += other.events;
     invalid += other.invalid;
     ownInvalid += other.ownInvalid;
+    nearby.absorb(other.nearby);
     byGroup.absorb(other.byGroup, UnaryOperator.identity());
     bySource.absorb(other.bySource);
     isFromResults |= other.isFromResults;

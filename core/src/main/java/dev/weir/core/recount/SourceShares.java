@@ -1,11 +1,13 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.job.Sources;
 import dev.weir.core.merge.SubsetCounts;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,20 +22,25 @@ final class SourceShares {
 
   /** The events of one subset. */
   private static final class Counts {
+    final NearbyJunk nearby = new NearbyJunk();
+
+    /** The aggregates that rest on it alone. */
+    final List<Aggregate> own = new ArrayList<>();
+
     long read;
     long used;
     long invalid;
     long late;
 
-    long unused(ShortfallCause cause) {
+    double unused(ShortfallCause cause) {
       return switch (cause) {
-        case INVALID_INPUT -> invalid;
-        case LATE_INPUT -> late;
+        case INVALID_INPUT -> (double) invalid + nearby.ownEvents();
+        case LATE_INPUT -> (double) late;
         default -> 0;
       };
     }
 
-    double shareOf(long unused, long inDoubt) {
+    double shareOf(double unused, long inDoubt) {
       double selected = Math.max(1.0, (double) (used + invalid + late));
       return unused / selected + inDoubt / Math.max(selected, (double) read);
     }
@@ -52,6 +59,11 @@ final class SourceShares {
       SourceSubset.of(job, query, aggregate).ifPresent(subset -> subsets.put(aggregate, subset));
     }
     subsets.values().forEach(subset -> bySubset.put(subset, new Counts()));
+    bySubset.forEach(
+        (subset, counts) ->
+            subsets.keySet().stream()
+                .filter(each -> subset.contains(subsets.get(each)))
+                .forEach(counts.own::add));
   }
 
   /** Says whose the next events are. */
@@ -69,18 +81,39 @@ final class SourceShares {
     }
   }
 
-  void addInvalid() {
+  void beginPane(long startMs) {
     for (Counts counts : ofSource) {
-      counts.invalid++;
+      counts.nearby.beginPane(startMs);
     }
   }
 
-  /** A valid event that passes the query's WHERE. */
-  void add(EventTiming timing) {
+  /** An invalid event that may be the query's own. */
+  void addInvalid(InvalidTiming timing) {
     for (Counts counts : ofSource) {
-      counts.late += timing.isLacking() ? 1 : 0;
-      counts.used += timing.isLacking() ? 0 : 1;
+      if (timing == InvalidTiming.OWN) {
+        counts.invalid++;
+      } else {
+        counts.nearby.addJunk();
+      }
     }
+  }
+
+  /** A valid event that passes the query's WHERE. A subset lacks none that would add 0 to it. */
+  void add(EventTiming timing, Event event) {
+    for (Counts counts : ofSource) {
+      counts.late +=
+          timing.isLacking() && counts.own.stream().anyMatch(each -> changes(each, event)) ? 1 : 0;
+      counts.used += timing == EventTiming.COUNTED ? 1 : 0;
+      counts.nearby.add(timing);
+    }
+  }
+
+  private static boolean changes(Aggregate aggregate, Event event) {
+    int field = aggregate.field();
+    return aggregate.filter().test(event)
+        && (field == Aggregate.COUNT
+            || (event.has(field)
+                && (aggregate.kind() != Aggregate.Kind.SUM || event.number(field) != 0)));
   }
 
   /**
@@ -96,12 +129,7 @@ final class SourceShares {
     bySubset.forEach(
         (subset, counts) -> {
           SubsetCounts more = ofSubset.apply(subset.name());
-          long fewest =
-              subsets.keySet().stream()
-                  .filter(aggregate -> subset.contains(subsets.get(aggregate)))
-                  .mapToLong(fewestEvents)
-                  .max()
-                  .orElse(0);
+          long fewest = counts.own.stream().mapToLong(fewestEvents).max().orElse(0);
           counts.read += more.events();
           counts.invalid += more.invalid();
           counts.late += more.lateOrWild();
@@ -125,6 +153,7 @@ final class SourceShares {
           own.read += theirs.read;
           own.used += theirs.used;
           own.invalid += theirs.invalid;
+          own.nearby.absorb(theirs.nearby);
           own.late += theirs.late;
         });
   }
@@ -134,14 +163,17 @@ final class SourceShares {
     for (var each : bySubset.entrySet()) {
       SourceSubset subset = each.getKey();
       Counts counts = each.getValue();
-      long unused =
-          shortfalls.stream().map(Shortfall::cause).distinct().mapToLong(counts::unused).sum();
+      double unused =
+          shortfalls.stream().map(Shortfall::cause).distinct().mapToDouble(counts::unused).sum();
       long inDoubt =
           shortfalls.stream().mapToLong(its -> its.doubt().mostOf(subset.sources())).sum();
       if (counts.shareOf(unused, inDoubt) > tolerance) {
         return Optional.of(
             "%d of them are of %s, on which alone some columns rest, beside %d that are used."
-                .formatted(unused + inDoubt, subset.name().replace(",", " and "), counts.used));
+                .formatted(
+                    (long) Math.ceil(unused) + inDoubt,
+                    subset.name().replace(",", " and "),
+                    counts.used));
       }
     }
     return Optional.empty();

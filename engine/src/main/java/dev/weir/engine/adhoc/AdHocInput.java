@@ -23,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -42,10 +43,16 @@ public final class AdHocInput implements Sources.Numbering {
    * @param retainedFromMs present if records of that time may have been deleted: a later time from
    *     which none were
    * @param isHeldBack whether some lie behind an open transaction, and are left out
+   * @param trustsStamps whether only producers' timestamps say that no deleted record was of that
+   *     time
    * @param atMs when the log's ends were asked for
    */
   public record Located(
-      List<OffsetStretch> stretches, OptionalLong retainedFromMs, boolean isHeldBack, long atMs) {}
+      List<OffsetStretch> stretches,
+      OptionalLong retainedFromMs,
+      boolean isHeldBack,
+      boolean trustsStamps,
+      long atMs) {}
 
   private final KafkaSettings kafka;
   private final Admin admin;
@@ -54,7 +61,10 @@ public final class AdHocInput implements Sources.Numbering {
   private final Set<String> stampedByProducers = new ConcurrentSkipListSet<>();
   private final Set<String> compacted = new TreeSet<>();
 
-  /** The admin client is used until {@link #locate} returns. */
+  private final Map<Long, Map<TopicPartition, TimeSearch.Found>> paneStarts =
+      new ConcurrentHashMap<>();
+
+  /** The admin client is used for as long as the input is read. */
   public AdHocInput(KafkaSettings kafka, Admin admin, Job job) {
     this.kafka = kafka;
     this.admin = admin;
@@ -158,7 +168,21 @@ public final class AdHocInput implements Sources.Numbering {
         stretches,
         retainedFromMs > fromMs ? OptionalLong.of(retainedFromMs) : OptionalLong.empty(),
         isHeldBack,
+        all.stream().anyMatch(p -> starts.get(p) > 0 && stampedByProducers.contains(p.topic())),
         atMs);
+  }
+
+  /** A time in the latest pane that a partition has reached by a block's first stamp. */
+  long reachedBefore(OffsetStretch block, long stampMs, Job job) {
+    TimeSearch.Found next =
+        paneStarts
+            .computeIfAbsent(
+                job.windowOf(stampMs) + job.windowLengthMs(),
+                startMs -> new TimeSearch(admin).first(all, startMs))
+            .get(all.get(block.partition()));
+    return next == null || next.offset() >= block.from()
+        ? stampMs
+        : reachedBefore(block, next.stampMs(), job);
   }
 
   /** A topic's setting says who stamps it now, and only its records say who did in the range. */

@@ -4,7 +4,9 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
@@ -15,13 +17,17 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 
 /**
@@ -112,6 +118,40 @@ public final class JobEvidence {
     try (var reader = new JobTopicRangeReader(kafka, admin, sources)) {
       return sources != 0 && !reader.extents(known, job.windowOf(timeMs)).lostWindows().isEmpty();
     }
+  }
+
+  /**
+   * Whether the log has deleted records that came in a time's window or later, by the job's offsets
+   * and so whatever their stamps. Empty if the job does not know.
+   */
+  public Optional<Boolean> hasDeletedSince(long timeMs) {
+    return history.flatMap(its -> hasDeletedSince(its, timeMs));
+  }
+
+  private Optional<Boolean> hasDeletedSince(JobHistory known, long timeMs) {
+    long firstMs = known.first().firstWindowMs();
+    Job job = known.jobAt(Math.max(timeMs, firstMs));
+    long windowMs = job.windowOf(Math.max(timeMs, firstMs));
+    if (!job.topics().containsAll(topics)) {
+      return Optional.empty();
+    }
+    Map<TopicPartition, PartitionWindowOffsets> window = new HashMap<>();
+    try (var reader = new JobTopicRangeReader(kafka, admin, sourcesIn(job.topics()))) {
+      PublishedOffsetRanges ranges = reader.extents(known, windowMs);
+      IntStream.range(0, ranges.input().partitions())
+          .filter(ranges.input().isWanted())
+          .forEach(p -> window.put(known.partitions().at(p), ranges.of(windowMs, p)));
+    }
+    var asked =
+        window.keySet().stream().collect(Collectors.toMap(p -> p, p -> OffsetSpec.earliest()));
+    var starts = KafkaFutures.await(admin.listOffsets(asked).all());
+    boolean hasDeleted =
+        window.keySet().stream()
+            .anyMatch(
+                p -> window.get(p).hasStart() && window.get(p).from() < starts.get(p).offset());
+    boolean knowsAll =
+        timeMs >= firstMs && window.values().stream().allMatch(PartitionWindowOffsets::hasStart);
+    return hasDeleted || knowsAll ? Optional.of(hasDeleted) : Optional.empty();
   }
 
   /** Throws a {@code SetupException} if events that lacked a schema may have been valid. */

@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -111,6 +112,9 @@ public final class RoundReaders implements AutoCloseable {
         for (int i = 0; i < round.blocks().size() && !untaken.isStopped(); i++) {
           OffsetStretch block = round.blocks().get(i);
           sums.begin(block, input.isStampedByBrokers(block.partition()));
+          var needsPane =
+              new AtomicBoolean(
+                  query.tellsPanesApart() && input.isStampedByBrokers(block.partition()));
           AtomicLong unfound = new AtomicLong(block.length());
           fetcher.read(
               block.partition(),
@@ -120,6 +124,10 @@ public final class RoundReaders implements AutoCloseable {
               batch -> {
                 if (batch.events() > 0 && !batch.isStampedByBroker()) {
                   round.ofProducers().set(block.partition());
+                }
+                if (needsPane.get() && batch.events() > 0) {
+                  needsPane.set(false);
+                  sums.follow(input.reachedBefore(block, batch.timestampMs(), query.job()));
                 }
                 sums.add(batch);
                 unfound.addAndGet(-offsetsFilled(batch, block));
@@ -135,14 +143,14 @@ public final class RoundReaders implements AutoCloseable {
 
   /** None if the batch has lost records. A transaction's marker fills its one offset. */
   private static long offsetsFilled(EventBatch batch, OffsetStretch block) {
-    return Math.max(1, batch.events()) < batch.nextOffset() - batch.baseOffset()
+    return !batch.isSound()
         ? 0
         : Math.min(block.to(), batch.nextOffset()) - Math.max(block.from(), batch.baseOffset());
   }
 
-  /** The compacted topics in which it has met offsets without a record. */
+  /** The topics in which it has met offsets without a record, whatever their settings are now. */
   public List<String> compactedAway() {
-    return input.compacted().stream().filter(withGaps::contains).toList();
+    return List.copyOf(withGaps);
   }
 
   public boolean isDone() {

@@ -53,9 +53,7 @@ public final class ComposedRangeRecount {
       }
     }
     BillEdges edges = new BillEdges(whole.edgesByArrivalMs());
-    return parts.stream()
-        .map(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run(edges))
-        .toList();
+    return bill.read(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run(edges));
   }
 
   /**

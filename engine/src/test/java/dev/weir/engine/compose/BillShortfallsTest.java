@@ -11,6 +11,7 @@ import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.UnusedByGroup;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,7 +22,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bill counts the events that it leaves out, and is refused if they are too many. */
 class BillShortfallsTest {
@@ -204,9 +204,6 @@ class BillShortfallsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: J-15, a bill applies HAVING to the estimate of a sketch",
-      withExceptions = AssertionError.class)
   void aBillListsTheGroupsWhoseTruePercentilePassesHaving() {
     String sql =
         "SELECT shop, COUNT(*) FROM orders GROUP BY shop, TUMBLE(INTERVAL '2' SECOND) HAVING PERCENTILE(profit, 0.5) = 50500";
@@ -223,5 +220,79 @@ class BillShortfallsTest {
                 .get(0)
                 .rows())
         .hasSize(1);
+  }
+
+  /** A quiet window of 1,000 orders after a busy time. Ten orders of one pane are invalid. */
+  private static BillShortfalls quietWindow(int pane, String invalid) {
+    var stream =
+        new OrderStream("SELECT SUM(price) FROM orders GROUP BY " + TUMBLE, false, 1, 20_000, 1);
+    stream.rewrite =
+        any -> {
+          int at = stream.panes.size();
+          int number = (stream.orders.size() - 1) % 20_000;
+          if (at == pane && number < 10) {
+            return invalid;
+          }
+          // The rest of that window's pane is early for the next window.
+          long timeMs = OrderStream.FIRST_PANE_MS + 4000L * (at == 1 && number >= 1000 ? 2 : at);
+          return sold(timeMs, 1);
+        };
+    stream.run(3, any -> OrderStream.Reading.EXACT);
+    return stream.shortfalls(OrderStream.FIRST_PANE_MS + 4000, OrderStream.FIRST_PANE_MS + 8000);
+  }
+
+  private static String sold(long timeMs, int price) {
+    return " {\"sold\":%d,\"price\":%d}".formatted(timeMs, price);
+  }
+
+  @Test
+  void otherWindowsEventsHideNoneOfABillsInvalidOnes() {
+    String unpriced = sold(OrderStream.FIRST_PANE_MS + 4000, -1);
+
+    assertThat(
+            List.of(
+                quietWindow(0, unpriced),
+                quietWindow(1, unpriced),
+                quietWindow(2, unpriced),
+                quietWindow(1, " junk")))
+        .allSatisfy(
+            bill ->
+                assertThatThrownBy(() -> bill.requireWithin(0.001, List.of()))
+                    .hasMessageContaining("--accept invalid_input."));
+  }
+
+  @Test
+  void otherWindowsInvalidEventsRefuseNoBill() {
+    assertThat(quietWindow(2, sold(OrderStream.FIRST_PANE_MS + 8000, -1)).all()).isEmpty();
+  }
+
+  @Test
+  void junkAmongOtherWindowsEventsRefusesABillOnlyIfEveryEventMatters() {
+    BillShortfalls bill = quietWindow(2, " junk");
+
+    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
+    assertThatThrownBy(() -> bill.requireWithin(0, List.of()))
+        .hasMessageContaining("invalid_input");
+  }
+
+  @Test
+  void aBillRanksGroupsByTheirTrueDistinctCounts() {
+    String sql =
+        "SELECT shop, APPROX_COUNT_DISTINCT(profit) AS n FROM orders GROUP BY shop, TUMBLE(INTERVAL '2' SECOND) ORDER BY n DESC LIMIT 1";
+    OrderStream stream = new OrderStream(sql, false, 1, 80_000, 1);
+    stream.rewrite =
+        any -> {
+          int number = stream.orders.size();
+          return " {\"shop\":\"s%d\",\"profit\":%d}"
+              .formatted(number == 1 ? 5 : number % 8, number);
+        };
+    stream.run(1, pane -> OrderStream.Reading.EXACT);
+
+    assertThat(
+            stream
+                .recount(OrderStream.FIRST_PANE_MS, OrderStream.FIRST_PANE_MS + 2000)
+                .get(0)
+                .rows())
+        .isEqualTo(Map.of(List.of("s5"), List.of(BigDecimal.valueOf(10_001))));
   }
 }

@@ -218,10 +218,13 @@ final class OrderStream {
   }
 
   private List<ExactTotals> totals(ComposedWindowBill bill) {
-    ComposedWindowBill.Part part = bill.parts().get(0);
+    return bill.read(this::totals);
+  }
+
+  private ExactTotals totals(ComposedWindowBill.Part part) {
     var totals = new ExactTotals(compiled, part.query(), Decoders.of(job), part.classifier());
     log.forEach(batch -> totals.add(orders.get((int) batch.baseOffset()).paneMs, batch));
-    return List.of(totals);
+    return totals;
   }
 
   boolean isWild(Order order) {

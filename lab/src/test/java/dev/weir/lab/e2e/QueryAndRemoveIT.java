@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -225,31 +226,87 @@ class QueryAndRemoveIT {
   }
 
   @Test
+  void anAnswerIsNotExactUntilAllLaterRecordsAreSearchedForLateEvents() throws Exception {
+    long fromMs = System.currentTimeMillis() / 60_000 * 60_000 - 600_000;
+    String event = "{\"sold\":%d}".formatted(System.currentTimeMillis());
+    try (Site site = new Site(folder);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      for (int i = 0; i < 10_000; i++) {
+        var unused = producer.send(new ProducerRecord<>(site.input(), event));
+      }
+      producer.flush();
+      var job =
+          site.write(
+              "sold.yaml",
+              "topic: %s\nfields:\n  sold: {type: timestamp}\n".formatted(site.input()));
+      String sql =
+          "SELECT COUNT(*) FROM %s GROUP BY TUMBLE(sold, INTERVAL '1' MINUTE)"
+              .formatted(site.input());
+      IntFunction<ChildProcess> inRounds =
+          rounds ->
+              site.start(
+                  "query",
+                  "--job",
+                  job,
+                  "--from",
+                  fromMs,
+                  "--to",
+                  fromMs + 60_000,
+                  "--rounds",
+                  rounds,
+                  sql);
+
+      MistakesIT.assertExplained(inRounds.apply(1), "searched for late events");
+      assertThat(Site.succeed(inRounds.apply(100))).contains("Exact");
+    }
+  }
+
+  @Test
+  void aJobsOffsetsShowADeletionThatLateRecordsHide() throws Exception {
+    try (Site site = new Site(folder)) {
+      site.createInput(1, "CreateTime");
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      long atMs = System.currentTimeMillis();
+      sendAroundLateRecords(site, atMs);
+      site.awaitWindowsPast(System.currentTimeMillis());
+      deleteFirstTen(site);
+
+      MistakesIT.assertExplained(
+          query(site, atMs, atMs + 1, "SELECT COUNT(*) FROM events"), "may have deleted");
+    }
+  }
+
+  /** Ten records of a time, ten from a minute before it, and ten more of that time. */
+  private static void sendAroundLateRecords(Site site, long atMs) throws Exception {
+    try (var producer = Impressions.producer(Map.of())) {
+      for (int i = 0; i < 30; i++) {
+        long stampMs = i / 10 == 1 ? atMs - 60_000 : atMs;
+        producer
+            .send(new ProducerRecord<>(site.input(), 0, stampMs, null, EVENT.formatted("c", 1)))
+            .get();
+      }
+    }
+  }
+
+  private static void deleteFirstTen(Site site) throws Exception {
+    try (Admin admin = site.kafka().admin()) {
+      var trim = Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(10));
+      admin.deleteRecords(trim).all().get();
+    }
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: J-30, late records hide that newer ones were deleted",
+      value = "Known issue: J-30, with no job, late records hide that newer ones were deleted",
       withExceptions = AssertionError.class)
   void lateRecordsAtTheStartOfALogHideNoDeletion() throws Exception {
     long atMs = System.currentTimeMillis();
-    try (Site site = new Site(folder);
-        Admin admin = site.kafka().admin();
-        var producer = Impressions.producer(Map.of())) {
+    try (Site site = new Site(folder)) {
       site.createInput(1, "CreateTime");
-      for (int i = 0; i < 30; i++) {
-        producer
-            .send(
-                new ProducerRecord<>(
-                    site.input(),
-                    0,
-                    i / 10 == 1 ? atMs - 60_000 : atMs,
-                    null,
-                    EVENT.formatted("c", 1)))
-            .get();
-      }
-      admin
-          .deleteRecords(
-              Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(10)))
-          .all()
-          .get();
+      sendAroundLateRecords(site, atMs);
+      deleteFirstTen(site);
 
       MistakesIT.assertExplained(
           query(site, atMs, atMs + 1, "SELECT COUNT(*) FROM events"), "may have deleted");

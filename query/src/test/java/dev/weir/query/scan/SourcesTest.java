@@ -1,5 +1,9 @@
 package dev.weir.query.scan;
 
+import dev.weir.core.recount.EventTiming;
+import dev.weir.core.job.Event;
+import java.util.function.IntConsumer;
+import dev.weir.core.job.Decoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -326,6 +330,35 @@ class SourcesTest {
         .hasMessageContaining("1 of them are of c, on which alone some columns rest");
     ofClicks.requireWithin(0.001, List.of(ShortfallCause.INVALID_INPUT));
     billOf(withJunk, List.of(click)).requireWithin(0.001, List.of());
+  }
+
+  @Test
+  void aLateEventThatAddsNothingToItsSourcesSumsIsNoLossOfThatSource() {
+    Job job = job("SELECT SUM(a), SUM(b) FROM (SELECT cost AS a, 0 AS b FROM wins UNION ALL SELECT 0, cost FROM clicks) GROUP BY " + WINDOW);
+    var lateAfterFirstPane =
+        new ExactTotals.Classifier() {
+          @Override
+          public long classOf(long startMs, Event event) {
+            return startMs == 0 ? 0 : LEFT_OUT;
+          }
+
+          @Override
+          public EventTiming timingOf(long startMs, Event event, Decoder.KafkaRecord record) {
+            return startMs == 0 ? EventTiming.COUNTED : EventTiming.LATE;
+          }
+        };
+    IntConsumer billWithLateClick =
+        cost -> {
+          var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job), lateAfterFirstPane);
+          totals.beginPartition(0);
+          totals.add(0, new SaleBlock(0, Collections.nCopies(5000, keyed("a", "{'g':'a','cost':1}"))));
+          totals.beginPartition(1);
+          totals.add(10_000, new SaleBlock(0, List.of(new Text("{'g':'a','cost':" + cost + "}"))));
+          new BillShortfalls(List.of(totals)).requireWithin(0.001, List.of());
+        };
+
+    billWithLateClick.accept(0);
+    assertThatThrownBy(() -> billWithLateClick.accept(1)).hasMessageContaining("are of c");
   }
 
   @Test
