@@ -10,6 +10,7 @@ taken for exact and never recounted. Only the upper ceiling was looked at, too, 
 
 **Fix.** Without ceilings, the window's flags decide. That needs no new format, so it holds for stored results too.
 
-**Cost.** Such windows are now recounted. Rollups that an older gateway has already saved still count them as exact.
+**Cost.** Such windows are now recounted. Rollups that an older gateway has already saved still count them as exact, so a bill of a time before format 5 reads the input
+while that is whole. After that nothing records which groups they lack.
 
 **Tests.** `BilledExtremesTest.aWindowThatMayLackAGroup…`.

@@ -27,9 +27,7 @@ import picocli.CommandLine.Option;
     description =
         "Take the log as it is for a time in doubt, so that it is recounted and can be billed.",
     sortOptions = false,
-    footer =
-        "It needs no node. Each doubt is accepted whole, and it exits 0 even if there is "
-            + "none.")
+    footer = "It needs no node, and exits 0 even if no time is in doubt.")
 final class AcceptCommand implements Callable<Integer> {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -37,16 +35,10 @@ final class AcceptCommand implements Callable<Integer> {
   @Mixin private KafkaOptions kafkaOptions;
   @Mixin private RunningJobOptions jobOptions;
 
-  @Option(
-      names = "--from",
-      paramLabel = "TIME",
-      description = "Only doubts that end at or after this.")
+  @Option(names = "--from", paramLabel = "TIME", description = "Earlier time stays in doubt.")
   private String from;
 
-  @Option(
-      names = "--to",
-      paramLabel = "TIME",
-      description = "Only doubts that begin at or before this.")
+  @Option(names = "--to", paramLabel = "TIME", description = "Later time stays in doubt.")
   private String to;
 
   @Override

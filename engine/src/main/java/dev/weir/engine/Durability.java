@@ -17,11 +17,12 @@ public record Durability(boolean isFlushed, boolean allowsUnclean, int fewestCop
   /** Until the settings have been asked for, it assumes the worst. */
   public static final Durability UNKNOWN = new Durability(false, true, 1);
 
-  /** Settings that are hidden are taken to be Kafka's defaults. */
+  /** Settings that are hidden are taken to be the least safe. */
   public static Durability of(Optional<Config> settings) {
     return new Durability(
         has(settings, TopicSpec.FLUSH, "1"),
-        has(settings, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "true"),
+        settings.isEmpty()
+            || has(settings, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "true"),
         settings
             .map(all -> all.get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG))
             .map(ConfigEntry::value)

@@ -97,7 +97,7 @@ final class PaneInputCounts {
           .forEach((name, its) -> all.bySource.merge(name, its, PaneInputCounts::ofBothShards));
       all.recounted |= pane.recounted();
       all.extendBy(result.edges()); // Shards have the same, unless one did not know them.
-      all.obstacle = all.obstacle.or(pane::obstacle);
+      all.obstacle = all.obstacle.or(() -> pane.obstacleTo(columns.query.name()));
       Optional<Result.Answer> answer = pane.answerTo(columns.query.name());
       if (answer.isEmpty()) {
         all.missUncounted();

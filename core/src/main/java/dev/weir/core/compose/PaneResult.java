@@ -23,7 +23,7 @@ import java.util.Set;
  *
  * @param result with the answers to the composed queries alone
  * @param recounted whether it is a recount, or stands in for one
- * @param obstacle why it cannot be recounted
+ * @param obstacle why it cannot be recounted, for {@linkplain #obstacleTo some} of those
  */
 public record PaneResult(Result result, boolean recounted, Optional<UnrecountableReason> obstacle) {
 
@@ -58,6 +58,19 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
 
   public static PaneResult unrecountable(long paneMs, int shard, UnrecountableReason why) {
     return new PaneResult(lost(paneMs, shard).result, true, Optional.of(why));
+  }
+
+  /** A recount that answers only the queries which an obstacle in one source has spared. */
+  public static PaneResult ofRecountInPart(Result spared, UnrecountableReason why) {
+    Result composed = composedPart(spared);
+    return composed.answers().isEmpty() || obstacleIn(spared).isPresent()
+        ? unrecountable(spared.windowMs(), spared.shard(), why)
+        : new PaneResult(composed, true, Optional.of(why));
+  }
+
+  Optional<UnrecountableReason> obstacleTo(String query) {
+    return obstacle.filter(
+        why -> why == UnrecountableReason.AFTER_STRAGGLERS || answerTo(query).isEmpty());
   }
 
   private static Result composedPart(Result result) {

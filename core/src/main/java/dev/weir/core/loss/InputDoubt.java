@@ -46,6 +46,12 @@ public record InputDoubt(long fromMs, long toMs) {
     return startMs <= toMs && endMs > fromMs;
   }
 
+  /** Its part in [startMs, endMs), if it has one. */
+  public Optional<InputDoubt> within(long startMs, long endMs) {
+    return Optional.of(new InputDoubt(Math.max(fromMs, startMs), Math.min(toMs, endMs - 1)))
+        .filter(part -> part.fromMs <= part.toMs);
+  }
+
   /** The same times in order, with those that overlap made into one. */
   public static List<InputDoubt> joined(Collection<InputDoubt> doubts) {
     Deque<InputDoubt> joined = new ArrayDeque<>();

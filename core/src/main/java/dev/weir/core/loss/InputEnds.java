@@ -56,6 +56,27 @@ public record InputEnds(String topicId, Map<Integer, End> byPartition) {
     return new InputEnds(newer.topicId, ends);
   }
 
+  /** Whether some are from a build that did not say until when it watched. */
+  public boolean lackWatch() {
+    return byPartition.values().stream().anyMatch(end -> end.watchedMs == 0);
+  }
+
+  /** Such a build saved each new end and leader, so it watched for as long as it ran. */
+  public InputEnds ofBuildThatRanAt(long timeMs) {
+    Map<Integer, End> ends = new TreeMap<>(byPartition);
+    ends.replaceAll(
+        (p, end) ->
+            end.watchedMs > 0
+                ? end
+                : new End(
+                    end.leaderEpoch,
+                    end.offset,
+                    end.seenMs,
+                    Math.max(end.seenMs, timeMs),
+                    end.boot));
+    return new InputEnds(topicId, ends);
+  }
+
   /** Until when every partition was watched; empty if none ever was. */
   public OptionalLong watchedMs() {
     return byPartition.values().stream()

@@ -21,6 +21,11 @@ public final class RecordedGaps {
             entry -> isAccepted.merge(entry.doubt(), entry.isAccepted(), Boolean::logicalOr));
   }
 
+  /** How many losses and doubts it has, accepted or not. */
+  public int size() {
+    return losses.size() + isAccepted.size();
+  }
+
   /** Each doubt, accepted or not. */
   public List<InputDoubt.Entry> entries() {
     return isAccepted.entrySet().stream()

@@ -7,10 +7,10 @@ import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.adhoc.RoundSums;
 import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.job.Decoder;
-import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.scan.RangeQueue;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.follow.BlockingBatchFetcher;
 import dev.weir.query.Decoders;
 import java.time.Duration;
@@ -142,8 +142,8 @@ public final class RoundReaders implements AutoCloseable {
   }
 
   /** None if the batch has lost records. A transaction's marker fills its one offset. */
-  private static long offsetsFilled(EventBatch batch, OffsetStretch block) {
-    return !batch.isSound()
+  private static long offsetsFilled(FetchedBatch batch, OffsetStretch block) {
+    return batch.isThinned()
         ? 0
         : Math.min(block.to(), batch.nextOffset()) - Math.max(block.from(), batch.baseOffset());
   }

@@ -52,8 +52,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Cuts the boundaries at which nobody read a partition's end, because they were before the job
  * began, no node was up, or the leader could not be reached. All that is left to go by is the
- * producers' timestamps, so the cuts say how far they may be wrong. What the log held when the job
- * first started is taken at its word.
+ * producers' timestamps, so the cuts say how far they may be wrong. Only those that say where a job
+ * begins are taken at their word: its first, and those of its lead-in.
  */
 final class MissedBoundaryCutter implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(MissedBoundaryCutter.class);
@@ -182,7 +182,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       stretch.hadReached(Math.max(readBefore(nextMs), seenEnd.orElse(0)));
       long offset = stretch.cut(at.offset(), believedAfter);
       CutDoubt doubt = stretch.doubtOf(offset);
-      if (isBelieved) {
+      if (isBelieved && (isFirstCut || !startsInThePast())) {
         doubt = stretch.believe(offset, isFirstCut);
       } else if (seenEnd.isPresent()) {
         doubt = CutDoubt.of(seenEnd.getAsLong(), offset, seenEnd.getAsLong());

@@ -17,12 +17,15 @@ import dev.weir.kafka.follow.Inbox;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicFollower.Lane;
 import dev.weir.kafka.follow.TopicReader;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
@@ -30,6 +33,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 
 /**
  * The flushed record of how far the input has reached, and of its losses and doubts. One thread
@@ -45,7 +49,11 @@ final class InputEndsTopic implements AutoCloseable {
   /** With an offset, the key of a record which says that a doubt stands in for a damaged one. */
   private static final String REPLACED = "replaced ";
 
+  /** A header of the ends: how many losses and doubts their writer knew to be saved. */
+  private static final String FINDINGS = "findings";
+
   private final KafkaSettings kafka;
+  private final LongSupplier lastResultMs;
   private final TopicPartition ofEnds;
   private final TopicPartition ofFindings;
   private List<Inbox> news = List.of();
@@ -65,7 +73,14 @@ final class InputEndsTopic implements AutoCloseable {
   private final Set<String> damaged = new HashSet<>();
   private final Set<String> replaced = new HashSet<>();
 
+  private int mostFindings;
+
   InputEndsTopic(KafkaSettings kafka, TopicNames topics) {
+    this(kafka, topics, () -> -1);
+  }
+
+  InputEndsTopic(KafkaSettings kafka, TopicNames topics, LongSupplier lastResultMs) {
+    this.lastResultMs = lastResultMs;
     this.kafka = kafka;
     ofEnds = new TopicPartition(topics.inputEnds(), 0);
     ofFindings = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
@@ -77,7 +92,11 @@ final class InputEndsTopic implements AutoCloseable {
       if (reader.partitionsOf(ofEnds.topic()).contains(ofFindings)) {
         long end = reader.end(ofEnds);
         isBlank = end == 0;
-        reader.readRange(ofEnds, Math.max(0, end - RECENT_RECORDS), end, RecordSink.of(this::take));
+        reader.readRange(
+            ofEnds, Math.max(0, end - RECENT_RECORDS), end, RecordSink.of(this::takeAndCount));
+        if (ends.lackWatch()) {
+          ends = ends.ofBuildThatRanAt(lastResultMs.getAsLong());
+        }
         // A finding is saved before the ends that replace its evidence, and must be known with
         // them.
         reader.readRange(
@@ -97,13 +116,19 @@ final class InputEndsTopic implements AutoCloseable {
     return isBlank;
   }
 
-  /** Whether a finding is damaged on every replica, and no doubt stands in for it yet. */
+  /** Whether a finding is gone, or damaged on every replica, and no doubt stands in for it yet. */
   boolean lacksAFinding() {
-    return !replaced.containsAll(damaged);
+    return !replaced.containsAll(damaged) || goneFindings() > 0;
+  }
+
+  private int goneFindings() {
+    return mostFindings - recorded.size() - replaced.size();
   }
 
   /** Saves a doubt that stands in for all the findings that it has lost. */
   void replaceLostFindings(InputDoubt doubt) {
+    IntStream.range(0, goneFindings())
+        .forEach(i -> damaged.add(REPLACED + i + " by " + doubt.toMs()));
     save(new InputDoubt.Entry(doubt, false));
     damaged.forEach(key -> await(send(ofFindings, key, new byte[0])));
     replaced.addAll(damaged);
@@ -138,6 +163,14 @@ final class InputEndsTopic implements AutoCloseable {
     }
     WorkerThread.rest(time.toMillis());
     news.forEach(inbox -> inbox.take(0).forEach(this::take));
+  }
+
+  private void takeAndCount(ConsumerRecord<byte[], byte[]> record) {
+    take(record);
+    Header count = record.headers().lastHeader(FINDINGS);
+    if (count != null && count.value() != null && count.value().length == Integer.BYTES) {
+      mostFindings = Math.max(mostFindings, ByteBuffer.wrap(count.value()).getInt());
+    }
   }
 
   /** A record may come twice. */
@@ -220,8 +253,13 @@ final class InputEndsTopic implements AutoCloseable {
     if (producer == null) {
       producer = kafka.promptProducer();
     }
-    return producer.send(
-        new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value));
+    var record = new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value);
+    if (to.equals(ofEnds) && recorded.size() > 0) {
+      record
+          .headers()
+          .add(FINDINGS, ByteBuffer.allocate(Integer.BYTES).putInt(recorded.size()).array());
+    }
+    return producer.send(record);
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class InputInspection implements AutoCloseable {
     return new InputGaps(all.losses(), InputDoubt.joined(all.doubts()));
   }
 
-  /** Accepts, whole, each doubt that has any time in [fromMs, toMs), and gives those. */
+  /** Accepts the time in [fromMs, toMs) that is in doubt, and gives it. */
   public List<InputDoubt> accept(long fromMs, long toMs) {
     return InputDoubt.joined(
         bySource.stream().flatMap(each -> each.accept(fromMs, toMs).stream()).toList());

@@ -169,7 +169,7 @@ final class InputLossDetector implements AutoCloseable {
     String topicId =
         leaders.values().stream().map(Leader::topicId).findAny().orElse(known.topicId());
     Map<Integer, End> before = topicId.equals(known.topicId()) ? known.byPartition() : Map.of();
-    Map<Integer, End> now = ends();
+    Map<Integer, End> now = ends(saved);
     Map<Integer, End> succeeded = noteSuccessors(before, now);
     Map<Integer, Long> surviving = input.survivingEnds(succeeded);
     now.keySet().removeIf(p -> succeeded.containsKey(p) && !surviving.containsKey(p));
@@ -186,12 +186,14 @@ final class InputLossDetector implements AutoCloseable {
         now.keySet().containsAll(before.keySet()));
   }
 
-  private Map<Integer, End> ends() {
+  private Map<Integer, End> ends(InputEndsTopic saved) {
     long askedMs = clock.getAsLong();
     Map<Integer, Long> offsets = input.ends();
     long seenMs = clock.getAsLong();
     OptionalLong boot =
-        offsets.isEmpty() ? OptionalLong.empty() : boots.of(inSync(leaders.keySet()));
+        offsets.isEmpty()
+            ? OptionalLong.empty()
+            : boots.of(inSync(leaders.keySet()), saved.ends(), saved.marks());
     Map<Integer, End> ends = new HashMap<>();
     if (boot.isPresent()) {
       offsets.forEach(
@@ -232,7 +234,7 @@ final class InputLossDetector implements AutoCloseable {
     succeeded.forEach(
         (partition, old) -> changes.put(partition, changeOf(partition, old, marks, isFound)));
     changes.values().removeIf(LeaderChange::isClean);
-    // A build that kept no watch gave its word for the log, and an upgrade does not withdraw it.
+    // A node of an older build is running, and judges the change itself.
     changes.keySet().removeIf(partition -> succeeded.get(partition).watchedMs() == 0);
     return changes;
   }

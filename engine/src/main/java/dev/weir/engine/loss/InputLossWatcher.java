@@ -84,8 +84,13 @@ public final class InputLossWatcher implements WorkerThread.Task {
     this.context = context;
     this.restores = restores;
     this.savesEnds = savesEnds;
-    topic = new InputEndsTopic(context.kafka(), context.topics().ofSource(source));
+
     lostFindings = new LostFindings(context.kafka(), context.admin(), source);
+    topic =
+        new InputEndsTopic(
+            context.kafka(),
+            context.topics().ofSource(source),
+            () -> lostFindings.lastResultMs(context.topics()));
     recreation =
         new TopicRecreation(context.admin(), context.topics().ofSource(source).inputEnds());
     detector =

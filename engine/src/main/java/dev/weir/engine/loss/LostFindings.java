@@ -30,22 +30,27 @@ record LostFindings(KafkaSettings kafka, Admin admin, int source) {
         : Optional.empty();
   }
 
-  /** Whether mergers that keep watch over this source have been publishing for some time. */
-  private boolean wasWatched(JobHistory history) {
-    var results =
-        new TopicPartition(
-            new TopicNames(history.outline(history.latest()).namespace()).results(), 0);
+  /** A time at which a merger ran, or a negative one if there is no result. */
+  long lastResultMs(TopicNames topics) {
+    var results = new TopicPartition(topics.results(), 0);
     try {
       var last = admin.listOffsets(Map.of(results, OffsetSpec.maxTimestamp()));
-      long sinceMs = KafkaFutures.await(last.partitionResult(results)).timestamp() - FIRST_ENDS_MS;
-      return new TimeSearch(admin)
-          .first(results, 0)
-          .filter(any -> keepsWatch(history.jobAt(sinceMs)))
-          .filter(first -> first.stampMs() <= sinceMs || hasChangedLeader(history))
-          .isPresent();
+      return KafkaFutures.await(last.partitionResult(results)).timestamp();
     } catch (UnknownTopicOrPartitionException noResults) {
-      return false;
+      return -1;
     }
+  }
+
+  /** Whether mergers that keep watch over this source have been publishing for some time. */
+  private boolean wasWatched(JobHistory history) {
+    var topics = new TopicNames(history.outline(history.latest()).namespace());
+    long sinceMs = lastResultMs(topics) - FIRST_ENDS_MS;
+    return sinceMs > 0
+        && new TimeSearch(admin)
+            .first(new TopicPartition(topics.results(), 0), 0)
+            .filter(any -> keepsWatch(history.jobAt(sinceMs)))
+            .filter(first -> first.stampMs() <= sinceMs || hasChangedLeader(history))
+            .isPresent();
   }
 
   private boolean keepsWatch(Job job) {

@@ -48,8 +48,8 @@ final class SourceInspection implements AutoCloseable {
     var durability =
         Durability.of(InputSettingsWatcher.settingsOf(admin, input, new DescribeConfigsOptions()));
     var topics = new TopicNames(job.namespace());
-    topic = new InputEndsTopic(kafka, topics.ofSource(source));
     var lost = new LostFindings(kafka, admin, source);
+    topic = new InputEndsTopic(kafka, topics.ofSource(source), () -> lost.lastResultMs(topics));
     forgotten = () -> lost.doubt(topic, () -> JobHistory.read(kafka, topics).orElseThrow(), clock);
     detector =
         new InputLossDetector(kafka, admin, input, () -> durability, clock, patience.dividedBy(2));
@@ -71,7 +71,7 @@ final class SourceInspection implements AutoCloseable {
                 .toList()));
   }
 
-  /** Accepts, whole, each doubt that has any time in [fromMs, toMs), and gives those. */
+  /** Accepts the time in [fromMs, toMs) that is in doubt, and gives it. */
   List<InputDoubt> accept(long fromMs, long toMs) {
     Finding finding = look(fromMs, toMs);
     forgotten.get().ifPresent(topic::replaceLostFindings);
@@ -79,8 +79,14 @@ final class SourceInspection implements AutoCloseable {
       topic.save(finding, detector.narrowDoubts(finding));
     }
     var doubts = topic.doubts().stream().filter(each -> each.touches(fromMs, toMs)).toList();
-    doubts.forEach(doubt -> topic.save(new InputDoubt.Entry(doubt, true)));
-    return InputDoubt.joined(doubts);
+    for (InputDoubt doubt : doubts) {
+      // The rest is saved first, so that it is in doubt at every moment.
+      Stream.concat(doubt.within(0, fromMs).stream(), doubt.within(toMs, Long.MAX_VALUE).stream())
+          .forEach(rest -> topic.save(new InputDoubt.Entry(rest, false)));
+      topic.save(new InputDoubt.Entry(doubt, true));
+    }
+    return InputDoubt.joined(
+        doubts.stream().flatMap(doubt -> doubt.within(fromMs, toMs).stream()).toList());
   }
 
   /**

@@ -58,7 +58,7 @@ final class SourceObstacles {
     return any().filter(why -> job.queries().stream().allMatch(query -> of(query).isPresent()));
   }
 
-  /** One pane serves all composed queries. */
+  /** That of any composed query. */
   Optional<UnrecountableReason> ofPane() {
     return job.queries().stream()
         .filter(query -> query.composition().isPresent())

@@ -302,10 +302,15 @@ final class WindowRecountState {
       }
     }
     stragglersBefore = stragglers.before();
+    Result spared =
+        result.withAnswers(
+            result.answers().stream()
+                .filter(each -> obstacles.of(each.query()).isEmpty())
+                .toList());
     PaneResult pane =
         obstacles
             .ofPane()
-            .map(why -> PaneResult.unrecountable(windowMs, result.shard(), why))
+            .map(why -> PaneResult.ofRecountInPart(spared, why))
             .orElseGet(() -> PaneResult.ofRecount(result));
     return shardRecount(Records.of(records), pane, spool);
   }

@@ -124,8 +124,12 @@ public final class FetchedBatch implements EventBatch {
 
   @Override
   public boolean isSound() {
-    return (!needsBrokersStamp || isStampedByBroker())
-        && (isMarker() || count == nextOffset() - baseOffset());
+    return (!needsBrokersStamp || isStampedByBroker()) && !isThinned();
+  }
+
+  /** Whether compaction has removed some of its records. */
+  public boolean isThinned() {
+    return !isMarker() && count != nextOffset() - baseOffset();
   }
 
   /** A broker corrects the offsets in a batch that is compressed, and in no other. */

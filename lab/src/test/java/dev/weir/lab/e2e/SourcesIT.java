@@ -133,6 +133,15 @@ class SourcesIT {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSourceThatIsGoneStopsOnlyItsOwnQueriesRecounts(boolean isReplaced) throws Exception {
+    assertOnlyClicksLackRecounts(isReplaced, "");
+  }
+
+  @Test
+  void soItDoesIfTheQueriesAreComposed() throws Exception {
+    assertOnlyClicksLackRecounts(false, " HAVING COUNT(*) > 0");
+  }
+
+  private void assertOnlyClicksLackRecounts(boolean isReplaced, String having) throws Exception {
     String plain =
         "\n"
             .concat(
@@ -143,7 +152,11 @@ class SourcesIT {
         new Site(
             folder,
             "2s",
-            example().replaceFirst("(?s)\nqueries:.*", "\nqueries:" + plain + SPEND))) {
+            example()
+                .replaceFirst(
+                    "(?s)\nqueries:.*",
+                    "\nqueries:"
+                        + (plain + SPEND).replace("), campaign_id", "), campaign_id" + having)))) {
       site.createInput(1, "LogAppendTime");
       createClicks(1, "LogAppendTime");
       site.startNode("--roles", "merger");

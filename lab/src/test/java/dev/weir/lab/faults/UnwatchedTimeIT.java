@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Files;
@@ -131,6 +132,25 @@ class UnwatchedTimeIT {
       job.startNode();
       job.runCommandIn(job.refusal(windowMs));
       assertThat(job.bill(windowMs)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void endsThatComeBeforeTheirDoubtsInANewTopicLetNoBillPass() throws Exception {
+    try (var job = WatchedJob.onALoneBroker(folder, false)) {
+      long windowMs = restartUnwatched(job);
+      job.awaitWatchPast(System.currentTimeMillis());
+      job.node.kill();
+      job.keepOnlyTheLastEnds();
+
+      assertThat(job.refusal(windowMs)).contains("in doubt");
+
+      // Accepting some other time leaves this one in doubt.
+      job.accept(windowMs - 5000, windowMs);
+      assertThat(job.gaps().isInDoubt(windowMs - 5000, windowMs)).isFalse();
+      job.runCommandIn(job.refusal(windowMs));
+      assertThat(job.bill(windowMs)).isEqualTo(1);
+      assertThat(job.gaps().doubts()).containsExactly(new InputDoubt(0, windowMs - 5001));
     }
   }
 

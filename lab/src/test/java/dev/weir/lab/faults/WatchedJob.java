@@ -22,6 +22,8 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
@@ -37,7 +39,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /** The pacing job on one node and on brokers of its own, for tests of what is in doubt. */
@@ -166,6 +172,29 @@ final class WatchedJob implements AutoCloseable {
                   admin.listTopics().listings().get().stream()
                       .noneMatch(topic -> topic.topicId().equals(id)));
     }
+  }
+
+  /** As a node leaves that topic when it has been made again, until it notices. */
+  void keepOnlyTheLastEnds() {
+    var ends = new TopicPartition(TOPICS.inputEnds(), 0);
+    List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
+    try (var reader = new TopicReader(cluster.kafka(), IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
+      reader.readRange(ends, 0, reader.end(ends), RecordSink.of(all::add));
+    }
+    deleteInputEnds();
+    try (Admin admin = cluster.kafka().admin();
+        var producer = cluster.kafka().producer(Map.of())) {
+      KafkaFutures.await(
+          admin.createTopics(List.of(new NewTopic(ends.topic(), 2, (short) 1))).all());
+      var last = all.get(all.size() - 1);
+      KafkaFutures.await(
+          producer.send(
+              new ProducerRecord<>(ends.topic(), 0, last.key(), last.value(), last.headers())));
+    }
+  }
+
+  void accept(long fromMs, long toMs) {
+    var unused = inspect(cluster.kafka(), input -> input.accept(fromMs, toMs));
   }
 
   InputGaps gaps() {

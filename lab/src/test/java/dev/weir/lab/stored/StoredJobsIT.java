@@ -57,6 +57,24 @@ class StoredJobsIT {
   }
 
   @Test
+  void aRestartOfKafkaSinceFormat3LastRanIsInDoubt() throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-3");
+    Answers then =
+        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
+    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
+      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+      job.startKafka();
+
+      ChildProcess accept = job.weir("accept");
+
+      succeed(accept);
+      assertThat(accept.output()).contains("Accepted");
+    }
+  }
+
+  @Test
   void aComposedJobOfFormat3Resumes() throws IOException {
     assertResumes("format-3-composed");
   }

@@ -1,9 +1,5 @@
 package dev.weir.query.scan;
 
-import dev.weir.core.recount.EventTiming;
-import dev.weir.core.job.Event;
-import java.util.function.IntConsumer;
-import dev.weir.core.job.Decoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +12,8 @@ import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
@@ -29,6 +27,7 @@ import dev.weir.core.merge.SamplePlanner;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.BillShortfalls;
+import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
@@ -51,6 +50,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -334,7 +334,10 @@ class SourcesTest {
 
   @Test
   void aLateEventThatAddsNothingToItsSourcesSumsIsNoLossOfThatSource() {
-    Job job = job("SELECT SUM(a), SUM(b) FROM (SELECT cost AS a, 0 AS b FROM wins UNION ALL SELECT 0, cost FROM clicks) GROUP BY " + WINDOW);
+    Job job =
+        job(
+            "SELECT SUM(a), SUM(b) FROM (SELECT cost AS a, 0 AS b FROM wins UNION ALL SELECT 0, cost FROM clicks) GROUP BY "
+                + WINDOW);
     var lateAfterFirstPane =
         new ExactTotals.Classifier() {
           @Override
@@ -349,9 +352,12 @@ class SourcesTest {
         };
     IntConsumer billWithLateClick =
         cost -> {
-          var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job), lateAfterFirstPane);
+          var totals =
+              new ExactTotals(
+                  new CompiledJob(job), job.queries().get(0), Decoders.of(job), lateAfterFirstPane);
           totals.beginPartition(0);
-          totals.add(0, new SaleBlock(0, Collections.nCopies(5000, keyed("a", "{'g':'a','cost':1}"))));
+          totals.add(
+              0, new SaleBlock(0, Collections.nCopies(5000, keyed("a", "{'g':'a','cost':1}"))));
           totals.beginPartition(1);
           totals.add(10_000, new SaleBlock(0, List.of(new Text("{'g':'a','cost':" + cost + "}"))));
           new BillShortfalls(List.of(totals)).requireWithin(0.001, List.of());
