@@ -11,7 +11,7 @@ status topic beside an empty job topic. `weir remove` deleted `NAME.clock-24`, w
 settings that Weir creates it with. A broker's clock topic is written to and deleted only if it has those settings.
 
 **Cost.** A new job is refused if an operator made a topic for a removed job, and it still has records without a job's
-id, such as dead letters. An empty topic is still taken as made for the job. So is one that replaces a topic of a job
-that exists, and a clock topic whose settings nodes may not read.
+id, such as dead letters. A clock topic whose settings nodes may not read is taken as theirs. Empty and replaced topics
+were [dealt with later](bug-topics-taken-later.md).
 
 **Tests.** `OthersTopicsIT` has the three cases. `ClockPartitionAssignerTest.aTopicThatAlreadyHasThatName…`.

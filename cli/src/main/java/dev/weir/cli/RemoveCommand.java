@@ -55,6 +55,11 @@ final class RemoveCommand implements Callable<Integer> {
       }
       removal.run();
       System.out.printf("Removed the job '%s'. Its input is untouched.%n", names.namespace());
+      if (removal.spared().contains(names.job())) {
+        System.out.printf(
+            "Its definition is still in %s, among another program's records. Give a new job another namespace.%n",
+            names.job());
+      }
       return 0;
     } catch (KafkaException e) {
       throw new SetupException(

@@ -156,6 +156,10 @@ public record TopicNames(String namespace, int jobVersion, int source) {
     return clock() + "-" + broker;
   }
 
+  public boolean isClockOfABroker(String topic) {
+    return topic.matches(Pattern.quote(clock()) + "-\\d+");
+  }
+
   /** For windows by arrival, in place of the clock topic: each boundary's offsets, as JSON. */
   public String cuts() {
     return ownedBySource("cuts");
@@ -227,6 +231,11 @@ public record TopicNames(String namespace, int jobVersion, int source) {
   /** The topics that nodes make only for a job with a composed query. */
   public List<String> ofComposers() {
     return List.of(panes(), paneRecounts(), composerLedger(), composerSnapshots());
+  }
+
+  /** The topics that a gateway writes to. */
+  public List<String> ofGateways() {
+    return List.of(status(), sums(), rollups(), quarterHours());
   }
 
   /** Whether nodes write to a topic. */

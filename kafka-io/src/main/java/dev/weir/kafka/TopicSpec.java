@@ -114,6 +114,11 @@ public record TopicSpec(
     return all;
   }
 
+  /** Some of those that every job has, as for one shard. */
+  public static List<TopicSpec> named(TopicNames topics, List<String> names) {
+    return all(topics, 1, false).stream().filter(spec -> names.contains(spec.name())).toList();
+  }
+
   private static TopicSpec keptFor(Duration retention, String name, int partitions) {
     return new TopicSpec(
         name,
@@ -172,6 +177,10 @@ public record TopicSpec(
     return all;
   }
 
+  public boolean isCompacted() {
+    return "compact".equals(required.get("cleanup.policy"));
+  }
+
   /** Whether its records must be written again before they expire, if the cluster lets them. */
   public boolean isKeptForEver() {
     return UNLIMITED.equals(preferred.get("retention.ms"));
@@ -187,8 +196,7 @@ public record TopicSpec(
    * operator's change or an older build.
    */
   public boolean wasUsedFor(Config topic) {
-    Map<String, String> lacking = new TreeMap<>(preferred);
-    lacking.putAll(required);
+    Map<String, String> lacking = settings();
     topic.entries().stream()
         .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
         .forEach(entry -> lacking.remove(entry.name(), entry.value()));

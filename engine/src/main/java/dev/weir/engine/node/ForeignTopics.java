@@ -1,6 +1,5 @@
 package dev.weir.engine.node;
 
-import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -40,15 +40,40 @@ record ForeignTopics(KafkaSettings kafka, Admin admin, TopicNames names) {
 
   record Report(String node, int version) {}
 
-  static SetupException refusal(List<String> taken) {
-    return new SetupException(
-        ("The job would take over %s, to which something other than this job has written. Give it"
-                + " another `namespace:`.")
-            .formatted(String.join(", ", taken)));
+  /** Of some topics that exist, and that the job has not used yet. */
+  List<String> among(Collection<TopicSpec> present) {
+    return Stream.concat(
+            writtenByOthers(present.stream().map(TopicSpec::name).toList()).stream(),
+            present.stream().filter(this::wouldBeMadeToExpire).map(TopicSpec::name))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
-  /** Of some topics that exist, and that the job has not used yet. */
-  List<String> among(Collection<String> present) {
+  /** Whoever asked for compaction means to keep each key, even if none is written yet. */
+  private boolean wouldBeMadeToExpire(TopicSpec spec) {
+    return !spec.isCompacted()
+        && settingsOf(spec.name())
+            .filter(config -> !hasWeirsBatchSize(config))
+            .flatMap(config -> ownValueOf(config, "cleanup.policy"))
+            .filter("compact"::equals)
+            .isPresent();
+  }
+
+  /** Nodes give it to a topic, and so does the command that they print for an operator. */
+  static boolean hasWeirsBatchSize(Config config) {
+    return ownValueOf(config, TopicSpec.MAX_BATCH)
+        .filter(Integer.toString(TopicNames.LARGEST_RECORD_BYTES)::equals)
+        .isPresent();
+  }
+
+  private static Optional<String> ownValueOf(Config config, String setting) {
+    return Optional.ofNullable(config.get(setting))
+        .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+        .map(ConfigEntry::value);
+  }
+
+  private List<String> writtenByOthers(List<String> present) {
     if (present.isEmpty()) {
       return List.of();
     }
@@ -85,12 +110,7 @@ record ForeignTopics(KafkaSettings kafka, Admin admin, TopicNames names) {
   /** A job whose ledger is there was not removed, and all the topics that any job has were its. */
   private boolean wasAJobs(String topic, List<String> withJobsId) {
     return (withJobsId.contains(names.ledger()) && names.all().contains(topic))
-        || settingsOf(topic)
-            .map(config -> config.get(TopicSpec.MAX_BATCH))
-            .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
-            .filter(
-                entry -> entry.value().equals(Integer.toString(TopicNames.LARGEST_RECORD_BYTES)))
-            .isPresent();
+        || settingsOf(topic).filter(ForeignTopics::hasWeirsBatchSize).isPresent();
   }
 
   /**

@@ -147,7 +147,7 @@ final class JobBootstrap {
             .map(history -> history.first().byArrival())
             .orElse(inputs.stream().allMatch(InputTopicFacts::byArrival));
     int replicas = inputs.get(0).description().partitions().get(0).replicas().size();
-    ownTopics = new JobTopicMaintainer(admin, kafka.bootstrap(), awaitBrokers(), replicas);
+    ownTopics = new JobTopicMaintainer(kafka, admin, topics, awaitBrokers(), replicas);
   }
 
   private List<Integer> awaitBrokers() {
@@ -238,7 +238,7 @@ final class JobBootstrap {
       TopicClashes.requireNoneIn(job);
       List<String> taken = persist(this::topicsOfOthers);
       if (!taken.isEmpty() && history().isEmpty()) { // Another node may just have begun.
-        throw ForeignTopics.refusal(taken);
+        throw new ForeignTopicException(taken);
       }
     }
   }
@@ -248,11 +248,12 @@ final class JobBootstrap {
     List<TopicSpec> specs = new ArrayList<>(TopicSpec.unsharded(topics, byArrival));
     specs.addAll(JobTopicMaintainer.specsOf(topics, job, 1, cut::contains));
     Set<String> present = new TreeSet<>(await(admin.listTopics().names()));
-    present.retainAll(specs.stream().map(TopicSpec::name).toList());
+
     if (present.contains(topics.job()) && hasOnePartition(topics.job())) {
       present.remove(topics.job()); // Junk beside manifests is passed over.
     }
-    return new ForeignTopics(kafka, admin, topics).among(present);
+    specs.removeIf(spec -> !present.contains(spec.name()));
+    return new ForeignTopics(kafka, admin, topics).among(specs);
   }
 
   private boolean hasOnePartition(String topic) {

@@ -344,10 +344,13 @@ public final class JobChanger {
     TopicClashes.requireNoneAfter(
         history, JobRemoval.ownedBy(topics, history, existing), job, added);
     added.retainAll(existing);
-    List<String> taken = new ForeignTopics(kafka, admin, topics).among(added);
+    List<String> taken =
+        new ForeignTopics(kafka, admin, topics)
+            .among(
+                specsOf(next, job).stream().filter(spec -> added.contains(spec.name())).toList());
     if (!taken.isEmpty()) {
       requireNoChangeAfter(history.latest());
-      throw ForeignTopics.refusal(taken);
+      throw new ForeignTopicException(taken);
     }
   }
 
@@ -358,17 +361,19 @@ public final class JobChanger {
   }
 
   private List<String> topicsOf(JobManifest version, Job job) {
+    return specsOf(version, job).stream().map(TopicSpec::name).toList();
+  }
+
+  private List<TopicSpec> specsOf(JobManifest version, Job job) {
     TopicNames its = topics.ofVersion(version.jobVersion());
-    return JobTopicMaintainer.specsOf(its, job, version.shards(), version::isByArrival).stream()
-        .map(TopicSpec::name)
-        .toList();
+    return JobTopicMaintainer.specsOf(its, job, version.shards(), version::isByArrival);
   }
 
   private void createTopics(JobManifest next, Job job) {
     var results = await(admin.describeTopics(List.of(topics.results())).allTopicNames());
     int replicas = results.get(topics.results()).partitions().get(0).replicas().size();
     new JobTopicMaintainer(
-            admin, kafka.bootstrap(), kafka.liveBrokers(admin, Duration.ofSeconds(3)), replicas)
+            kafka, admin, topics, kafka.liveBrokers(admin, Duration.ofSeconds(3)), replicas)
         .ensure(next, job);
   }
 
@@ -402,12 +407,16 @@ public final class JobChanger {
    * a node that has slept through the change.
    */
   private void deleteScratch(JobHistory history) {
-    List<String> unused =
+    Stream<TopicSpec> unused =
         history.versions().stream()
             .filter(version -> !history.unfinished().contains(version))
-            .flatMap(version -> topics.ofVersion(version.jobVersion()).scratch().stream())
-            .toList();
-    tidyUp(admin.deleteTopics(unused).all());
+            .map(version -> topics.ofVersion(version.jobVersion()))
+            .flatMap(its -> TopicSpec.named(its, its.scratch()).stream());
+    try {
+      await(admin.deleteTopics(new HandMadeTopics(kafka, admin, topics).deletable(unused)).all());
+    } catch (KafkaException e) {
+      LOG.debug("The topics of a finished version are left", e);
+    }
   }
 
   /** Waits for a request and ignores its failure, since no answer depends on it. */

@@ -11,13 +11,14 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -57,7 +58,12 @@ public final class JobRemoval {
                 ownGroups.removeAll(groupsOf(other.get(), its));
               });
     }
-    topics.addAll(ownedBy(names, history, existing));
+    topics.addAll(
+        new HandMadeTopics(kafka, admin, names)
+            .deletable(
+                specsOf(names, history).stream()
+                    .filter(
+                        spec -> existing.contains(spec.name()) && !needed.contains(spec.name()))));
     existing.stream().filter(this::isClockOfABroker).forEach(topics::add);
     topics.removeAll(needed);
     existing.stream()
@@ -68,7 +74,7 @@ public final class JobRemoval {
 
   /** The job's history does not say which of these nodes have made, so their settings must. */
   private boolean isClockOfABroker(String topic) {
-    return topic.matches(Pattern.quote(names.clock()) + "-\\d+")
+    return names.isClockOfABroker(topic)
         && InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
             .filter(TopicSpec.ofClock(topic)::wasUsedFor)
             .isPresent();
@@ -92,7 +98,8 @@ public final class JobRemoval {
     }
   }
 
-  static Set<String> ownedBy(TopicNames names, JobHistory history, Set<String> existing) {
+  /** Of every version, each topic once. */
+  private static Collection<TopicSpec> specsOf(TopicNames names, JobHistory history) {
     List<TopicSpec> specs =
         new ArrayList<>(TopicSpec.unsharded(names, history.first().byArrival()));
     for (JobManifest version : history.versions()) {
@@ -101,7 +108,13 @@ public final class JobRemoval {
           JobTopicMaintainer.specsOf(
               its, history.job(version), version.shards(), version::isByArrival));
     }
-    Set<String> own = new HashSet<>(specs.stream().map(TopicSpec::name).toList());
+    return specs.stream()
+        .collect(Collectors.toMap(TopicSpec::name, spec -> spec, (first, later) -> later))
+        .values();
+  }
+
+  static Set<String> ownedBy(TopicNames names, JobHistory history, Set<String> existing) {
+    Set<String> own = new HashSet<>(specsOf(names, history).stream().map(TopicSpec::name).toList());
     own.retainAll(existing);
     return own;
   }

@@ -7,10 +7,12 @@ import static java.util.stream.Collectors.joining;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicPolicyProbe;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.query.table.FollowedTable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +32,7 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -46,6 +49,9 @@ final class JobTopicMaintainer {
 
   private static final String MAX_BATCH = Integer.toString(TopicNames.LARGEST_RECORD_BYTES);
 
+  private static final String COMPACTION_LAG = "min.compaction.lag.ms";
+  private static final String A_CENTURY_MS = Long.toString(Duration.ofDays(36_525).toMillis());
+
   /** Partials are cut to fit, and every other record is smaller than this. */
   private static final int ENOUGH_BATCH_BYTES = 8 << 20;
 
@@ -61,11 +67,18 @@ final class JobTopicMaintainer {
   private final Map<String, String> shortcomings = new TreeMap<>();
   private final Map<List<String>, Refusal> refusalsByTopicAndSetting = new HashMap<>();
   private final TopicPolicyProbe policy;
+  private final HandMadeTopics handMade;
   private OptionalLong jobRetentionMs = OptionalLong.empty();
 
-  JobTopicMaintainer(Admin admin, String bootstrap, List<Integer> brokers, int inputReplicas) {
+  JobTopicMaintainer(
+      KafkaSettings kafka,
+      Admin admin,
+      TopicNames names,
+      List<Integer> brokers,
+      int inputReplicas) {
     this.admin = admin;
-    this.bootstrap = bootstrap;
+    bootstrap = kafka.bootstrap();
+    handMade = new HandMadeTopics(kafka, admin, names);
     this.brokers = brokers;
     this.inputReplicas = inputReplicas;
     policy = new TopicPolicyProbe(admin);
@@ -175,15 +188,20 @@ final class JobTopicMaintainer {
     var configs = admin.describeConfigs(specs.stream().map(JobTopicMaintainer::resource).toList());
     for (TopicSpec spec : specs) {
       Config config = await(configs.values().get(resource(spec)));
+      TopicDescription description = await(described.topicNameValues().get(spec.name()));
+      handMade.requireOwn(spec, config, description.topicId());
       Map<String, String> unmet = spec.unmetBy(name -> valueOf(config, name).orElse(null));
       if (!unmet.isEmpty()) {
         set(spec, unmet);
       }
-      var partitions = await(described.topicNameValues().get(spec.name())).partitions();
+      var partitions = description.partitions();
       if (partitions.size() < spec.partitions()) {
         grow(spec, placement.homesOfNewShards(spec, partitions));
       }
       shortcomings.remove(spec.name());
+      if (spec.isCompacted() && handMade.isShared(spec, config, description.topicId())) {
+        stopCompacting(spec, config);
+      }
       setWhatWasLeftOut(topics, spec, config);
       int replicas = partitions.get(0).replicas().size();
       int wanted = Math.min(TopicReplicaPlacement.MOST_REPLICAS, inputReplicas);
@@ -194,6 +212,16 @@ final class JobTopicMaintainer {
                 .formatted(spec.name(), replicas, wanted));
       }
     }
+  }
+
+  private void stopCompacting(TopicSpec spec, Config config) {
+    if (!valueOf(config, COMPACTION_LAG).orElse("").equals(A_CENTURY_MS)) {
+      setFirstAllowed(spec, COMPACTION_LAG, List.of(A_CENTURY_MS));
+    }
+    shortcomings.put(
+        spec.name(),
+        "Another program writes to topic %s, so nodes raise its %s to keep those records. Move that program, and delete the topic."
+            .formatted(spec.name(), COMPACTION_LAG));
   }
 
   /**

@@ -104,6 +104,8 @@ final class JobTopicRepairLoop {
       JobHistory history = context.history().get();
       history.unfinished().forEach(version -> ownTopics.ensure(version, history.job(version)));
       report(String.join(" ", ownTopics.takeShortcomings()));
+    } catch (ForeignTopicException endsTheNode) {
+      throw endsTheNode;
     } catch (SetupException refusal) {
       report(refusal.getMessage());
     }

@@ -26,6 +26,7 @@ import dev.weir.engine.table.NodeTables;
 import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.batch.NativeCodecs;
 import dev.weir.kafka.probe.ProbeClient;
 import dev.weir.kafka.probe.ProvenAdmin;
@@ -180,6 +181,11 @@ public final class Node implements AutoCloseable {
       var watcher = new JobTopicWatcher(kafka, admin, topics, history);
       checks.every(
           JobTopicWatcher.EVERY_MS, "Checking the job topic", () -> watcher.check(() -> {}));
+      var handMade = new HandMadeTopics(kafka, admin, topics);
+      checks.every(
+          JobTopicWatcher.EVERY_MS,
+          "Checking the gateway's topics",
+          () -> handMade.requireOwn(TopicSpec.named(topics, topics.ofGateways())));
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
   }

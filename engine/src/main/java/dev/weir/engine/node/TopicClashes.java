@@ -7,10 +7,10 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Keeps Weir from writing to a topic that a job reads, be it an input or a table's. */
 public final class TopicClashes {
@@ -21,20 +21,22 @@ public final class TopicClashes {
     TopicNames names = new TopicNames(job.namespace());
     List<TopicSpec> specs = new ArrayList<>(TopicSpec.unsharded(names, /* byArrival= */ false));
     specs.addAll(JobTopicMaintainer.specsOf(names, job, 1, topic -> true));
-    requireNone(readBy(job), specs.stream().map(TopicSpec::name).toList());
+    requireNone(readBy(job), specs.stream().map(TopicSpec::name).toList()::contains);
+    requireNone(readBy(job), names::isClockOfABroker);
   }
 
   /** The same for a next version, which needs the topics {@code added} besides those in use. */
   static void requireNoneAfter(JobHistory history, Set<String> inUse, Job next, Set<String> added) {
     Set<String> newlyRead = readBy(next);
     newlyRead.removeAll(readBy(history));
-    requireNone(newlyRead, inUse);
-    requireNone(newlyRead, added);
-    requireNone(readBy(history), added);
+    requireNone(newlyRead, inUse::contains);
+    requireNone(newlyRead, added::contains);
+    requireNone(newlyRead, new TopicNames(next.namespace())::isClockOfABroker);
+    requireNone(readBy(history), added::contains);
   }
 
-  private static void requireNone(Set<String> read, Collection<String> own) {
-    List<String> both = read.stream().filter(own::contains).toList();
+  private static void requireNone(Set<String> read, Predicate<String> isOwn) {
+    List<String> both = read.stream().filter(isOwn).toList();
     if (!both.isEmpty()) {
       throw new SetupException(
           ("The job reads %s, but needs that name for a topic of its own, and would write to it."

@@ -19,6 +19,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Weir writes to no topic that a job reads, and knows its own records from another program's. */
 class OthersTopicsIT {
@@ -42,11 +44,12 @@ class OthersTopicsIT {
         .formatted(site.topics().namespace(), site.input(), table);
   }
 
-  @Test
-  void aJobThatReadsATopicWithOneOfItsOwnNamesIsRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"decisions", "clock-0"})
+  void aJobThatReadsATopicWithOneOfItsOwnNamesIsRefused(String name) throws Exception {
     try (Site site = new Site(folder);
         Admin admin = site.kafka().admin()) {
-      String input = site.topics().decisions();
+      String input = site.topics().namespace() + "." + name;
       admin.createTopics(List.of(new NewTopic(input, 1, (short) 1))).all().get();
       String text =
           site.jobText()

@@ -1,0 +1,129 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.node.JobRemoval;
+import dev.weir.kafka.TopicNames;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A topic that nodes did not create turns out to be another program's, after the job has begun. */
+class HandMadeTopicsIT {
+
+  private Site site;
+  private Admin admin;
+  private TopicNames topics;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws Exception {
+    site = new Site(folder);
+    admin = site.kafka().admin();
+    topics = site.topics();
+    site.createInput(1, "LogAppendTime");
+  }
+
+  @AfterEach
+  void close() {
+    admin.close();
+    site.close();
+  }
+
+  @Test
+  void oneThatReplacesAStoppedJobsTopicIsNeitherChangedNorRemoved() throws Exception {
+    startJob().stop(Site.PATIENCE);
+    admin.deleteTopics(List.of(topics.plan())).all().get();
+    create(topics.plan(), Map.of());
+    writeAnOrder(topics.plan());
+
+    MistakesIT.assertExplained(site.startNode(), "take over " + topics.plan());
+
+    assertThat(setting(topics.plan(), "cleanup.policy")).isEqualTo("delete");
+    assertThat(removable()).contains(topics.ledger()).doesNotContain(topics.plan());
+  }
+
+  @Test
+  void aRunningNodeStopsRatherThanWriteToIt() throws Exception {
+    startJob().stop(Site.PATIENCE);
+    ChildProcess gateway = site.startNode("--roles", "gateway");
+    await().atMost(Site.PATIENCE).until(() -> gateway.output().contains("is running"));
+    gateway.signal("STOP");
+    admin.deleteTopics(List.of(topics.quarterHours())).all().get();
+    create(topics.quarterHours(), Map.of());
+    writeAnOrder(topics.quarterHours());
+    gateway.signal("CONT");
+
+    assertThat(gateway.awaitExit(Site.PATIENCE)).isNotZero();
+    assertThat(gateway.output()).contains("take over " + topics.quarterHours());
+  }
+
+  @Test
+  void oneThatWasTakenWhileEmptyLosesNothingThatItsOwnerWritesLater() throws Exception {
+    List<String> all = topics.all();
+    all.forEach(topic -> create(topic, Map.of()));
+    startJob();
+    assertThat(removable()).containsAll(all);
+
+    writeAnOrder(topics.plan());
+
+    assertThat(removable()).contains(topics.ledger()).doesNotContain(topics.plan());
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> setting(topics.plan(), "min.compaction.lag.ms"), lagMs -> !lagMs.equals("0"));
+    assertThat(setting(topics.ledger(), "min.compaction.lag.ms")).isEqualTo("0");
+  }
+
+  @Test
+  void anEmptyOneThatWasMadeToBeCompactedIsNotMadeToExpire() throws Exception {
+    create(topics.status(), Map.of("cleanup.policy", "compact"));
+
+    MistakesIT.assertExplained(site.startNode(), "take over " + topics.status());
+
+    assertThat(setting(topics.status(), "cleanup.policy")).isEqualTo("compact");
+  }
+
+  private ChildProcess startJob() {
+    ChildProcess node = site.startNode("--roles", "reader,merger");
+    site.awaitWindows(windows -> !windows.isEmpty());
+    return node;
+  }
+
+  private void create(String topic, Map<String, String> settings) {
+    var made = List.of(new NewTopic(topic, 1, (short) 1).configs(settings));
+    await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .untilAsserted(() -> admin.createTopics(made).all().get());
+  }
+
+  private static void writeAnOrder(String topic) throws Exception {
+    try (var producer = Impressions.producer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, 0, "order 7", "{\"state\":\"paid\"}")).get();
+    }
+  }
+
+  private String setting(String topic, String name) {
+    return InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions())
+        .orElseThrow()
+        .get(name)
+        .value();
+  }
+
+  private Set<String> removable() {
+    JobHistory history = JobHistory.read(site.kafka(), topics).orElseThrow();
+    return new JobRemoval(site.kafka(), admin, topics, history).topics();
+  }
+}
