@@ -11,8 +11,7 @@ once its results expired.
 is added up once, after its end, since merging it with each window would delay subscribers.
 
 **Cost.** Its results are read twice, and again after each run of recounts. An older gateway reads it into the heap,
-so it needs more heap or the upgrade. Still not saved are a quarter of over a fourth of `--disk-mb`, which is
-reported, and a large day that is over twice its largest quarter. Such a day has totals only for as long as its
-quarters are kept.
+so it needs more heap or the upgrade. A quarter of over a fourth of `--disk-mb`, and a large day that is over twice its
+largest quarter, were [dealt with later](bug-results-expired-unsaved.md).
 
 **Tests.** `LargeRollupTest`.

@@ -6,8 +6,11 @@ import dev.weir.engine.StuckThreadDetector;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.node.Node;
 import dev.weir.gateway.Gateway;
+import dev.weir.gateway.log.AbsentGatewayWatch;
+import dev.weir.gateway.log.RetentionHold;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -130,9 +133,20 @@ final class RunCommand implements Callable<Integer> {
     CompletableFuture<Node> started = new CompletableFuture<>();
     try (Gateway gateway =
             listen(meters, heap, () -> started.isDone() && started.join().isKafkaSound());
-        Node node = Node.start(options, meters, gateway::markWaiting)) {
+        Node node = Node.start(options, meters, gateway::markWaiting);
+        var unsaved =
+            new AbsentGatewayWatch(
+                new RetentionHold(settings, new TopicNames(node.job().namespace())),
+                node.history()::get,
+                node::nowMs)) {
       started.complete(node);
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
+      boolean needsAGateway =
+          roles.contains(Node.Role.MERGER) && !roles.contains(Node.Role.GATEWAY);
+      Runnable handOver = needsAGateway ? () -> handOver(node, unsaved) : node::close;
+      Runtime.getRuntime().addShutdownHook(new Thread(handOver, "weir-handover"));
+      if (needsAGateway) {
+        unsaved.start();
+      }
       System.setErr(new WarningTeeStream(System.err, node::note));
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(
@@ -167,6 +181,17 @@ final class RunCommand implements Callable<Integer> {
         new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, isKafkaSound, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());
     return gateway;
+  }
+
+  private static void handOver(Node node, AbsentGatewayWatch unsaved) {
+    node.close();
+    try {
+      if (!node.failure().isDone()) {
+        unsaved.lookLast();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static void saveRollupsAtStop(Gateway gateway, Node node) {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -24,6 +25,7 @@ public final class MemoryRollupLog implements RollupLog {
   private final List<byte[]> index = new ArrayList<>();
   private long nextOffset = 1;
   private long bytesRead;
+  private boolean isBroken;
 
   @Override
   public synchronized void read(
@@ -41,10 +43,26 @@ public final class MemoryRollupLog implements RollupLog {
   @Override
   public synchronized SavedPart write(
       SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, Consumer<WireWriter> content) {
+    if (isBroken) {
+      isBroken = false;
+      throw new IllegalArgumentException("fromKey > toKey");
+    }
     SavedPart part = new SavedPart(edition, tier, nextOffset, nextOffset, nextOffset++);
     parts.put(part, new ArrayList<>());
     WireWriter.inPieces(content, 1000, piece -> parts.get(part).add(ByteBuffer.wrap(piece)));
     return part;
+  }
+
+  @Override
+  public synchronized Optional<SavedPart> copy(SavedPart part, SavedPart.Tier to) {
+    SavedPart copy = new SavedPart(part.edition(), to, nextOffset, nextOffset, nextOffset++);
+    Optional.ofNullable(parts.get(part)).ifPresent(pieces -> parts.put(copy, pieces));
+    return Optional.of(copy).filter(parts::containsKey);
+  }
+
+  /** Makes the next write throw what no caller expects. */
+  public synchronized void breakOnce() {
+    isBroken = true;
   }
 
   @Override

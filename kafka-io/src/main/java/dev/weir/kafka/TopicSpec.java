@@ -30,6 +30,11 @@ public record TopicSpec(
   /** As a topic's retention, in time or in bytes. */
   public static final String UNLIMITED = "-1";
 
+  /** Of results, and of all that is kept beside them. */
+  public static final Duration RESULTS_RETENTION = Duration.ofDays(7);
+
+  public static final Duration ROLLUPS_RETENTION = Duration.ofDays(400);
+
   /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
   public TopicSpec {
     required = new TreeMap<>(required);
@@ -42,11 +47,11 @@ public record TopicSpec(
         byArrival ? ofCuts(topics) : ofClock(topics.clock()),
         keptForEver(topics.job()).flushed(),
         keptFor(Duration.ofHours(1), topics.status(), 1).neverFlushed(),
-        keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
+        keptFor(RESULTS_RETENTION, topics.deadLetters(), 1));
   }
 
   private static TopicSpec ofCuts(TopicNames topics) {
-    return keptFor(Duration.ofDays(7), topics.cuts(), 1).flushed();
+    return keptFor(RESULTS_RETENTION, topics.cuts(), 1).flushed();
   }
 
   private static TopicSpec ofInputEnds(TopicNames topics) {
@@ -74,15 +79,15 @@ public record TopicSpec(
         keptFor(Duration.ofHours(6), topics.partials(), shards),
         keptFor(Duration.ofMinutes(10), topics.rescue(), 2).neverFlushed(),
         keptFor(Duration.ofDays(2), topics.sums(), 2),
-        keptLong(Duration.ofDays(400), topics.rollups(), 2),
+        keptLong(ROLLUPS_RETENTION, topics.rollups(), 2),
         keptLong(Duration.ofDays(65), topics.quarterHours(), 1),
         ofInputEnds(topics),
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.decisions(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.recounts(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.corrections(), shards).flushed(),
+        keptFor(RESULTS_RETENTION, topics.results(), shards).flushed(),
+        keptFor(RESULTS_RETENTION, topics.decisions(), shards).flushed(),
+        keptFor(RESULTS_RETENTION, topics.recounts(), shards).flushed(),
+        keptFor(RESULTS_RETENTION, topics.corrections(), shards).flushed(),
         compacted(topics.recountLedger(), 1).flushed(),
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
   }
@@ -90,8 +95,8 @@ public record TopicSpec(
   /** Those that a job with a composed query needs besides. */
   public static List<TopicSpec> ofComposers(TopicNames topics, int shards) {
     return List.of(
-        keptFor(Duration.ofDays(7), topics.panes(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.paneRecounts(), shards).flushed(),
+        keptFor(RESULTS_RETENTION, topics.panes(), shards).flushed(),
+        keptFor(RESULTS_RETENTION, topics.paneRecounts(), shards).flushed(),
         compacted(topics.composerLedger(), 2).flushed(),
         compacted(topics.composerSnapshots(), 2));
   }

@@ -70,6 +70,11 @@ public final class WireReader {
     return in.intAt(length) == (int) crc.getValue() ? Optional.of(in) : Optional.empty();
   }
 
+  /** Whether the bytes that a checksum has taken end with their own. */
+  public static boolean isOfSealed(CRC32C checksum) {
+    return checksum.getValue() == CRC_OF_SEALED;
+  }
+
   /**
    * Reads a sealed message from a topic that others may have written to.
    *
@@ -96,7 +101,7 @@ public final class WireReader {
     CRC32C crc = new CRC32C();
     pieces.forEach(piece -> crc.update(piece.duplicate()));
     try {
-      return Optional.of(in).filter(any -> crc.getValue() == CRC_OF_SEALED).map(reader);
+      return Optional.of(in).filter(any -> isOfSealed(crc)).map(reader);
     } catch (RuntimeException malformed) {
       return Optional.empty();
     }

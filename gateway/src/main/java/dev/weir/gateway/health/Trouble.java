@@ -26,7 +26,7 @@ public record Trouble(
                 unsaved.query(),
                 Instant.ofEpochMilli(unsaved.fromMs()),
                 Instant.ofEpochSecond(unsaved.expiresAtMs() / 1000)),
-        "Run a gateway. If one runs, its log says why it cannot save. Raise the results topic's retention.ms to gain time.");
+        "Run a gateway. If one runs, its log says why it cannot save. Nodes keep results meanwhile, on Kafka's disks, unless you or the cluster have limited their retention.");
   }
 
   /** Which part of the system is at fault. Each cause can explain those after it. */

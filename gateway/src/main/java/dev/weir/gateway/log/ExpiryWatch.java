@@ -1,6 +1,5 @@
 package dev.weir.gateway.log;
 
-import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.store.ExpiringResults;
@@ -15,16 +14,14 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Looks for results that are half way to expiring, and that no rollup has. */
+/**
+ * Looks for results that no rollup has. It keeps a {@link RetentionHold} while any are overdue, and
+ * reports those that are half way to expiring. In a topic of limited size that may be at any time.
+ */
 public final class ExpiryWatch implements RetryingThread.Work {
-  private static final long USUAL_RETENTION_MS = Duration.ofDays(7).toMillis();
-
-  /** A quarter of an hour is not saved until it has passed. */
-  private static final long LEAST_AGE_MS = Duration.ofMinutes(30).toMillis();
 
   private static final long LOOK_EVERY_MS = Duration.ofMinutes(10).toMillis();
   private static final long PAUSE_MS = 10_000;
@@ -34,6 +31,7 @@ public final class ExpiryWatch implements RetryingThread.Work {
   private final ResultStore store;
   private final KafkaPastResults past;
   private final LongSupplier clock;
+  private final RetentionHold hold;
 
   /** Takes the log's clock. */
   ExpiryWatch(
@@ -45,6 +43,7 @@ public final class ExpiryWatch implements RetryingThread.Work {
     this.kafka = kafka;
     this.store = store;
     this.clock = clock;
+    hold = new RetentionHold(kafka, new TopicNames(store.job().namespace()));
     past = new KafkaPastResults(kafka, store.shards(), readers, cpu);
   }
 
@@ -58,7 +57,8 @@ public final class ExpiryWatch implements RetryingThread.Work {
     try (Admin admin = ProvenAdmin.of(kafka)) {
       new RollupTopics(kafka, topics, history.first().id()).readIndexInto(store.archive());
       long logMs = Math.max(nowMs, new OffsetsByTime(admin, topics.results(), 1).newestMs());
-      return new ExpiryWatch(kafka, store, readers, new CpuShare(() -> 1), () -> logMs).look();
+      return new ExpiryWatch(kafka, store, readers, new CpuShare(() -> 1), () -> logMs)
+          .look(/* isStuck= */ false);
     } catch (AuthorizationException | UnknownTopicOrPartitionException cannotTell) {
       return Optional.empty();
     }
@@ -66,34 +66,58 @@ public final class ExpiryWatch implements RetryingThread.Work {
 
   @Override
   public void run() throws InterruptedException {
-    for (long dueMs = 0; ; Thread.sleep(PAUSE_MS)) {
-      if (clock.getAsLong() >= dueMs || store.archive().expiring().isPresent()) {
-        dueMs = clock.getAsLong() + LOOK_EVERY_MS;
-        store.archive().setExpiring(look());
+    long dueMs = 0;
+    long upToDateMs = clock.getAsLong();
+    for (boolean isHeld = false; ; Thread.sleep(PAUSE_MS)) {
+      long nowMs = clock.getAsLong();
+      // Before the look, so that whatever it lets go of meanwhile is still found.
+      boolean isUpToDate = UnsavedResults.isUpToDate(store);
+      upToDateMs = isUpToDate || !store.ready() ? nowMs : upToDateMs;
+      if (nowMs < dueMs && !(isUpToDate && (isHeld || store.archive().expiring().isPresent()))) {
+        continue;
       }
+      long overdueMs = nowMs - RetentionHold.savedWithinMs(store.job());
+      boolean isStuck = upToDateMs < overdueMs;
+      boolean isOverdue =
+          isStuck || new UnsavedResults(store, past, overdueMs).oldest().isPresent();
+      if (isOverdue && nowMs >= dueMs) {
+        hold.hold();
+      } else if (!isOverdue && isUpToDate) {
+        hold.release();
+      }
+      isHeld = retentionMs() == RetentionHold.HELD_MS;
+      store.archive().setExpiring(isOverdue ? look(isStuck) : Optional.empty());
+      dueMs = nowMs < dueMs ? dueMs : nowMs + LOOK_EVERY_MS;
     }
   }
 
-  private Optional<ExpiringResults> look() {
-    long retentionMs = retentionMs();
+  /** A hold does not put the trouble off, since the topics grow meanwhile. */
+  private Optional<ExpiringResults> look(boolean isStuck) {
+    long retentionMs = setting("retention.bytes").orElse(-1L) < 0 ? retentionMs() : 0;
     if (retentionMs < 0) {
       return Optional.empty();
     }
-    return new UnsavedResults(
-            store, past, clock.getAsLong() - Math.max(LEAST_AGE_MS, retentionMs / 2))
+    long halfMs = (retentionMs == RetentionHold.HELD_MS ? RetentionHold.USUAL_MS : retentionMs) / 2;
+    var unsaved =
+        new UnsavedResults(
+            store,
+            past,
+            clock.getAsLong() - Math.max(RetentionHold.savedWithinMs(store.job()), halfMs));
+    return unsaved
         .oldest()
         .map(
             its ->
-                new ExpiringResults(
-                    its.query(), its.positionMs(), its.committedMs() + retentionMs));
+                new ExpiringResults(its.query(), its.positionMs(), its.committedMs() + retentionMs))
+        .or(() -> isStuck ? unsaved.oldestRecount(retentionMs) : Optional.empty());
   }
 
   private long retentionMs() {
-    String results = new TopicNames(store.job().namespace()).results();
+    return setting("retention.ms").orElse(RetentionHold.USUAL_MS);
+  }
+
+  private Optional<Long> setting(String name) {
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      return InputSettingsWatcher.settingsOf(admin, results, new DescribeConfigsOptions())
-          .map(config -> Long.parseLong(config.get("retention.ms").value()))
-          .orElse(USUAL_RETENTION_MS);
+      return RetentionHold.setting(admin, hold.topics().results(), name);
     }
   }
 }

@@ -237,10 +237,11 @@ final class LiveResultFollower implements AutoCloseable {
     saver =
         new SnapshotSaver(
             store, sums, rollups, clock, () -> Math.min(addedAsOfMs, recounted.addedAsOfMs()));
-    run("weir-saver", saver);
+    run("weir-saver", RetryingThread.undying(saver));
     var past = new KafkaPastResults(kafka, store.shards(), readers, new CpuShare(rebuildCpus));
-    run("weir-gaps", new GapSearches(store, past));
-    run("weir-expiry", new ExpiryWatch(kafka, store, readers, new CpuShare(rebuildCpus), clock));
+    run("weir-gaps", RetryingThread.undying(new GapSearches(store, past)));
+    var expiry = new ExpiryWatch(kafka, store, readers, new CpuShare(rebuildCpus), clock);
+    run("weir-expiry", RetryingThread.undying(expiry));
     run("weir-runs", this::mergeRuns);
   }
 

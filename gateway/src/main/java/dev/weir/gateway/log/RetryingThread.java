@@ -5,11 +5,16 @@ import dev.weir.kafka.RepeatedFailure;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A thread that tries its work again whenever Kafka fails it, until it is done or closed. */
 final class RetryingThread implements AutoCloseable {
 
+  private static final Logger LOG = LoggerFactory.getLogger(RetryingThread.class);
+
   private static final long RETRY_MS = 1000;
+  private static final long LONGEST_PAUSE_MS = 60_000;
 
   interface Work {
     void run() throws InterruptedException;
@@ -27,6 +32,27 @@ final class RetryingThread implements AutoCloseable {
   RetryingThread(String name, RepeatedFailure failures, Work work) {
     this.failures = failures;
     thread = new DaemonThreads(name).newThread(() -> persist(work));
+  }
+
+  /**
+   * The same work, begun again after any exception. It is for work that keeps nothing from one
+   * attempt that the next could be misled by, and without which data would be lost.
+   */
+  static Work undying(Work work) {
+    return () -> {
+      for (long pauseMs = RETRY_MS; ; pauseMs = Math.min(LONGEST_PAUSE_MS, 2 * pauseMs)) {
+        try {
+          work.run();
+          return;
+        } catch (KafkaException routine) {
+          throw routine;
+        } catch (RuntimeException e) {
+          LOG.error(
+              "Thread {} has failed, and will try again", Thread.currentThread().getName(), e);
+        }
+        Thread.sleep(pauseMs);
+      }
+    };
   }
 
   void start() {

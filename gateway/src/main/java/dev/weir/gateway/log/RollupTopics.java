@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.store.RollupArchive;
 import dev.weir.gateway.store.RollupLog;
@@ -19,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -223,7 +226,7 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
   public SavedPart write(
       SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, Consumer<WireWriter> content) {
     long id = ids.nextLong() | 1;
-    byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+    byte[] key = keyOf(id);
     List<Long> offsets = new ArrayList<>();
     var record = new ByteArrayOutputStream();
     WireWriter.inPieces(
@@ -241,6 +244,35 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
         });
     offsets.add(append(partitionOf(tier), key, record.toByteArray()));
     return new SavedPart(edition, tier, id, offsets.get(0), offsets.get(offsets.size() - 1));
+  }
+
+  /** It holds one record at a time. */
+  @Override
+  public Optional<SavedPart> copy(SavedPart part, SavedPart.Tier to) {
+    long id = ids.nextLong() | 1;
+    List<Long> offsets = new ArrayList<>();
+    CRC32C checksum = new CRC32C();
+    RecordSink copying =
+        mending(
+                record -> {
+                  checksum.update(record.value());
+                  offsets.add(append(partitionOf(to), keyOf(id), record.value()));
+                })
+            .unless(record -> !Arrays.equals(record.key(), keyOf(part.id())));
+    try (TopicReader reader = reader()) {
+      TopicPartition from = partitionOf(part.tier());
+      if (reader.start(from) <= part.firstOffset() && part.lastOffset() < reader.end(from)) {
+        reader.readRange(from, part.firstOffset(), part.lastOffset() + 1, copying);
+      }
+    }
+    return WireReader.isOfSealed(checksum)
+        ? Optional.of(
+            new SavedPart(part.edition(), to, id, offsets.get(0), offsets.get(offsets.size() - 1)))
+        : Optional.empty();
+  }
+
+  private static byte[] keyOf(long id) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(id).array();
   }
 
   @Override

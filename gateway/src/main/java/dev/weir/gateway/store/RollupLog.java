@@ -3,6 +3,7 @@ package dev.weir.gateway.store;
 import dev.weir.core.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -16,6 +17,9 @@ public interface RollupLog {
 
   SavedPart write(
       SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, Consumer<WireWriter> content);
+
+  /** Empty if the part is gone or damaged. */
+  Optional<SavedPart> copy(SavedPart part, SavedPart.Tier to);
 
   /** Adds an entry to the index, once its parts are written. */
   void index(SavedPeriod period);

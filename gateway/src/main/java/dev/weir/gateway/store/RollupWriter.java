@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,12 +56,9 @@ public final class RollupWriter {
 
   private record Day(TotalsRules rules, long startMs) {}
 
-  /** If it found the day too large, it has the day's progress then, and otherwise 0. */
-  private record Attempt(long atMs, long progress) {}
-
   private final ResultStore store;
   private final RollupLog log;
-  private final Map<Day, Attempt> attempts = new HashMap<>();
+  private final Map<Day, Long> triedAtMs = new HashMap<>();
   private final Map<ShardQuarterHourSums.Key, Long> failedAtMs = new HashMap<>();
   private long clockMs;
   private long markedMs;
@@ -86,7 +84,7 @@ public final class RollupWriter {
   /** Makes the quarter and the day in progress due, since no gateway may run when they end. */
   public void finish() {
     isFinishing = true;
-    attempts.clear();
+    triedAtMs.clear();
   }
 
   /** Whether it has sums that are too old to be held, and so cannot wait until it is ready. */
@@ -105,6 +103,14 @@ public final class RollupWriter {
         save(quarter, index == quarters.size() - 1 ? resumeMs : 0);
       } catch (UnanswerableException e) {
         putOff(quarter, e);
+      } catch (KafkaException ofAll) {
+        throw ofAll;
+      } catch (RuntimeException e) {
+        LOG.error(
+            "The quarter of an hour from {} is not saved yet",
+            Instant.ofEpochMilli(quarter.summary.startMs()),
+            e);
+        failedAtMs.put(quarter.key(), nowMs());
       }
     }
   }
@@ -223,17 +229,49 @@ public final class RollupWriter {
     }
     try {
       save(next.getKey(), next.getValue());
-      attempts.put(next.getKey(), new Attempt(nowMs(), 0));
     } catch (UnanswerableException e) {
-      LOG.warn(
-          "There is no rollup of the day from {}: {}",
-          Instant.ofEpochMilli(next.getKey().startMs),
-          e.getMessage());
-      boolean isTooLarge = e.why() == UnanswerableException.Why.TOO_LARGE;
-      attempts.put(
-          next.getKey(), new Attempt(nowMs(), isTooLarge ? progressOf(next.getValue()) : 0));
+      if (e.why() == UnanswerableException.Why.TOO_LARGE) {
+        keepQuartersOf(next.getKey());
+      } else {
+        LOG.warn(
+            "There is no rollup of the day from {}: {}",
+            Instant.ofEpochMilli(next.getKey().startMs),
+            e.getMessage());
+      }
+    } catch (KafkaException ofAll) {
+      throw ofAll;
+    } catch (RuntimeException e) {
+      LOG.error("The day from {} is not saved yet", Instant.ofEpochMilli(next.getKey().startMs), e);
     }
+    triedAtMs.put(next.getKey(), nowMs());
     return true;
+  }
+
+  /**
+   * Copies the quarters of a day that is too large to add up to where days are kept, so that its
+   * totals last as long as any.
+   */
+  private void keepQuartersOf(Day day) {
+    List<SavedPeriod> quarters;
+    synchronized (store) {
+      SavedPeriods saved = store.catalog().history(day.rules.key()).orElseThrow().periods().saved();
+      quarters =
+          List.copyOf(
+              saved.quarters().subMap(day.startMs, day.startMs + SavedPeriod.DAY_MS).values());
+    }
+    quarters.stream().filter(quarter -> !quarter.lastsAsADay()).forEach(this::keep);
+  }
+
+  private void keep(SavedPeriod quarter) {
+    List<SavedPart> copies =
+        quarter.parts().stream()
+            .flatMap(part -> log.copy(part, SavedPart.Tier.DAYS).stream())
+            .toList();
+    if (copies.size() == quarter.parts().size()) {
+      index(new SavedPeriod(quarter.query(), quarter.startMs(), copies, quarter.summary(), 0));
+    } else {
+      store.archive().noteGone(quarter.parts()::contains);
+    }
   }
 
   private static long progressOf(List<WholePeriod> quarters) {
@@ -274,14 +312,14 @@ public final class RollupWriter {
       long endMs = day.startMs + SavedPeriod.DAY_MS;
       List<QuarterSummary> summaries = periods.summaries(day.startMs, endMs);
       if (!(isFinishing || periods.hasPassed(endMs))
-          || periods.saved().day(day.startMs, summaries).isPresent()) {
+          || periods.saved().day(day.startMs, summaries).isPresent()
+          || periods.saved().allLastAsADay(summaries)) {
         return List.of();
       }
       List<WholePeriod> quarters =
           summaries.stream().flatMap(each -> history.cover().wholeQuarter(each).stream()).toList();
-      Attempt last = attempts.getOrDefault(day, new Attempt(Long.MIN_VALUE, 0));
-      long pauseMs = last.progress == progressOf(quarters) ? SavedPeriod.DAY_MS : DAY_PAUSE_MS;
-      return quarters.size() == summaries.size() && last.atMs <= nowMs() - pauseMs
+      return quarters.size() == summaries.size()
+              && triedAtMs.getOrDefault(day, Long.MIN_VALUE) <= nowMs() - DAY_PAUSE_MS
           ? quarters
           : List.of();
     }

@@ -20,6 +20,7 @@ public record SavedPart(
     /** A quarter of an hour that is still being added to. */
     DRAFTS,
     QUARTERS,
+    /** Whole days, and the quarters of one that is too large to add up. */
     DAYS
   }
 

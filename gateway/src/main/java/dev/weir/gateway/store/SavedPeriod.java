@@ -62,6 +62,11 @@ public final class SavedPeriod {
     return parts;
   }
 
+  /** Whether its parts are kept for as long as those of days. */
+  boolean lastsAsADay() {
+    return parts.stream().allMatch(part -> part.tier() == SavedPart.Tier.DAYS);
+  }
+
   Optional<QuarterSummary> summary() {
     return summary;
   }

@@ -75,4 +75,14 @@ final class SavedPeriods {
             day ->
                 day.progress() == itsQuarters.stream().mapToLong(QuarterSummary::progress).sum());
   }
+
+  /** Whether some quarters, as they are now, need no day's rollup to outlive their own topic. */
+  boolean allLastAsADay(List<QuarterSummary> some) {
+    return some.stream()
+        .allMatch(
+            each ->
+                quarter(each.startMs())
+                    .filter(saved -> saved.lastsAsADay() && saved.progress() == each.progress())
+                    .isPresent());
+  }
 }

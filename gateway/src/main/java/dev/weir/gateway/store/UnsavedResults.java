@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Finds the results that Kafka has, and that no rollup has. It needs only the index of rollups, so
@@ -15,6 +16,57 @@ import java.util.TreeMap;
  * @param beforeMs later results are not looked for
  */
 public record UnsavedResults(ResultStore store, PastResults past, long beforeMs) {
+
+  /**
+   * Whether a gateway has searched the log, and saved all that it found of quarters that have
+   * passed.
+   */
+  public static boolean isUpToDate(ResultStore store) {
+    synchronized (store) {
+      return store.ready()
+          && store.archive().isSearched()
+          && store.catalog().totalled().stream()
+              .flatMap(UnsavedResults::overdueIn)
+              .findAny()
+              .isEmpty();
+    }
+  }
+
+  private static Stream<QuarterSummary> overdueIn(QueryResultHistory history) {
+    return history
+        .periods()
+        .unsaved()
+        .map(QuarterHourSums::summary)
+        .filter(
+            quarter -> history.periods().hasPassed(quarter.startMs() + QuarterHourSums.LENGTH_MS));
+  }
+
+  /**
+   * For a gateway that has long not been {@link #isUpToDate}: the first quarter in the log whose
+   * recount it has not saved, or may have passed over.
+   */
+  public Optional<ExpiringResults> oldestRecount(long retentionMs) {
+    long oldestMs = past.first(0, any -> true).map(ShardResult::positionMs).orElse(beforeMs);
+    synchronized (store) {
+      return store.catalog().totalled().stream()
+          .flatMap(
+              history ->
+                  Stream.concat(overdueIn(history), unsearchedIn(history))
+                      .filter(quarter -> quarter.overlaps(oldestMs, beforeMs))
+                      .map(
+                          quarter ->
+                              new ExpiringResults(
+                                  history.query().name(),
+                                  quarter.firstMs(),
+                                  quarter.firstMs() + retentionMs)))
+          .min(Comparator.comparingLong(ExpiringResults::fromMs));
+    }
+  }
+
+  private Stream<QuarterSummary> unsearchedIn(QueryResultHistory history) {
+    return history.periods().summaries(0, Long.MAX_VALUE).stream()
+        .filter(quarter -> !store.archive().isSearched() && !quarter.counts().areAllExact());
+  }
 
   /** It reads a result or so for each gap. */
   public Optional<ShardResult> oldest() {

@@ -2,7 +2,6 @@ package dev.weir.gateway.store;
 
 import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -94,9 +93,6 @@ class ChurnTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: J-59, a large day whose ids never come back has no rollup of its own",
-      withExceptions = AssertionError.class)
   void aDayWhoseIdsNeverComeBackOutlivesItsQuarters() {
     while (windows <= DAY) {
       publishQuarter(nth -> nth);
@@ -105,8 +101,7 @@ class ChurnTest {
     rollups.expire(SavedPart.Tier.QUARTERS);
     startGateway();
 
-    assertThatCode(() -> SimulatedGateway.bill(store, MIDNIGHT, MIDNIGHT + DAY * WINDOW))
-        .doesNotThrowAnyException();
+    assertThat(SimulatedGateway.bill(store, MIDNIGHT, MIDNIGHT + DAY * WINDOW)).isEqualTo(DAY);
   }
 
   @Test

@@ -159,6 +159,36 @@ class RollupGapsTest {
     assertThat(oldestUnsavedMs()).isEmpty();
   }
 
+  @Test
+  void aRecountThatCouldNotBeSavedIsCalledUnsaved() {
+    job.publish(HOUR, nth -> nth == 7);
+    job.pause(HOUR);
+    SimulatedGateway gateway = SimulatedGateway.large(job);
+    gateway.work();
+    var unsaved = new UnsavedResults(gateway.store, job, job.nowMs());
+    assertThat(UnsavedResults.isUpToDate(gateway.store)).isTrue();
+    assertThat(unsaved.oldestRecount(0)).isEmpty();
+
+    job.recount(7);
+    job.rollups.breakOnce();
+    gateway.work();
+
+    assertThat(UnsavedResults.isUpToDate(gateway.store)).isFalse();
+    assertThat(unsaved.oldestRecount(0).map(ExpiringResults::fromMs))
+        .contains(SimulatedJob.timeOf(QUARTER));
+  }
+
+  @Test
+  void aQuarterThatFailsUnexpectedlyHoldsUpNoOther() {
+    job.publish(HOUR);
+    job.pause(HOUR);
+    job.rollups.breakOnce();
+
+    SimulatedGateway.large(job).save();
+
+    job.assertRollupsHave(QUARTER, HOUR);
+  }
+
   private Optional<Long> oldestUnsavedMs() {
     return new UnsavedResults(
             SimulatedGateway.large(job).store, job, job.nowMs() - 3 * SavedPeriod.DAY_MS)

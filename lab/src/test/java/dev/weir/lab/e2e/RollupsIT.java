@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.core.job.Job;
+import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
+import dev.weir.engine.JobManifest;
 import dev.weir.gateway.Gateway;
 import dev.weir.gateway.log.ExpiryWatch;
+import dev.weir.gateway.log.RetentionHold;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.subscribers.SyntheticResults;
 import dev.weir.query.JobFile;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,9 +27,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -128,7 +141,85 @@ class RollupsIT {
                   .orElseThrow()
                   .expiresAtMs())
           .isBetween(nowMs + 7 * dayMs - Site.PATIENCE.toMillis(), nowMs + 7 * dayMs);
+
+      try (Admin admin = kafka.admin()) {
+        set(admin, site.topics().results(), "retention.bytes", 1 << 30);
+      }
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  ExpiryWatch.lookOnce(site.kafka(), site.topics(), nowMs + dayMs / 24)
+                      .isPresent());
     }
+  }
+
+  @Test
+  void resultsAreKeptUntilAGatewayHasSavedThem(@TempDir Path folder) throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = kafka.admin()) {
+      TopicNames names = site.topics();
+      site.createInput(1, "LogAppendTime");
+      ChildProcess merger = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      set(admin, names.corrections(), "retention.ms", Duration.ofDays(3).toMillis());
+      new RetentionHold(kafka, names).holdIfUnsavedBefore(firstMs);
+      assertThat(daysKept(admin, names.results())).isEqualTo(7);
+
+      merger.stop(Site.PATIENCE);
+
+      await().atMost(Site.PATIENCE).until(() -> daysKept(admin, names.recounts()) == 400);
+      assertThat(daysKept(admin, names.results())).isEqualTo(400);
+      assertThat(daysKept(admin, names.corrections())).isEqualTo(3);
+
+      site.startNode("--roles", "gateway");
+
+      await().atMost(Site.PATIENCE).until(() -> daysKept(admin, names.results()) == 7);
+      assertThat(daysKept(admin, names.recounts())).isEqualTo(7);
+      assertThat(daysKept(admin, names.corrections())).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aGatewayThatCannotSaveKeepsTheResults() throws Exception {
+    SavedSumsIT.createTopics(kafka, topics);
+    try (Admin admin = kafka.admin();
+        var results = new SyntheticResults(kafka, topics.results(), SHARDS, 1);
+        Gateway gateway =
+            Gateway.start(
+                Gateway.Options.local(0), new PrometheusMeterRegistry(PrometheusConfig.DEFAULT))) {
+      results.write(startMs(0), true);
+      results.commit();
+      var history = JobHistory.of(new JobManifest("", firstMs, 0, SHARDS, null), job);
+      gateway.serve(
+          kafka,
+          new JobHistoryFollower(kafka, topics, history),
+          () -> System.currentTimeMillis() + 3_600_000,
+          true);
+      await().atMost(Site.PATIENCE).until(() -> daysKept(admin, topics.results()) == 400);
+
+      create(admin, topics.rollups());
+      create(admin, topics.quarterHours());
+
+      await().atMost(Site.PATIENCE).until(() -> daysKept(admin, topics.results()) == 7);
+      assertThat(endOf(new TopicPartition(topics.quarterHours(), 0))).isPositive();
+    }
+  }
+
+  private static long daysKept(Admin admin, String topic) {
+    Config settings =
+        InputSettingsWatcher.settingsOf(admin, topic, new DescribeConfigsOptions()).orElseThrow();
+    return Duration.ofMillis(Long.parseLong(settings.get("retention.ms").value())).toDays();
+  }
+
+  private static void set(Admin admin, String topic, String setting, long value) throws Exception {
+    var change =
+        new AlterConfigOp(new ConfigEntry(setting, Long.toString(value)), AlterConfigOp.OpType.SET);
+    admin
+        .incrementalAlterConfigs(
+            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+        .all()
+        .get();
   }
 
   private static void create(Admin admin, String topic) {
