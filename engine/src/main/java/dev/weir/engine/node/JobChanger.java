@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -416,15 +415,6 @@ public final class JobChanger {
       await(admin.deleteTopics(new HandMadeTopics(kafka, admin, topics).deletable(unused)).all());
     } catch (KafkaException e) {
       LOG.debug("The topics of a finished version are left", e);
-    }
-  }
-
-  /** Waits for a request and ignores its failure, since no answer depends on it. */
-  private static void tidyUp(Future<?> request) {
-    try {
-      await(request);
-    } catch (KafkaException e) {
-      LOG.debug("Something that the change made needless is left", e);
     }
   }
 }
