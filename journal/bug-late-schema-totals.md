@@ -14,8 +14,7 @@ A reading that still lacks the schema leaves a new note, and is repeated.
 A field of its own in recounts lost. It would have needed a new form of saved sums, and gateways of the last release would have passed over such corrections.
 
 **What is left.** A result and a recount are final, and totals before the schema has come cannot know of it. Both are as the first fix argued. Totals open a few seconds after it comes, or up to three minutes
-in a burst, while the coordinator sleeps. An id is forgotten after six days, or if its window has 16 lower ones that are unknown, or if the ledger is deleted. A live reader's note is lost if its node dies in the instant after the
-partial is saved. Results never wait for it.
+in a burst, while the coordinator sleeps. Ids [can be forgotten](bug-late-schema-forgotten.md).
 
 **Cost.** A job with junk ids has a small record in the ledger for each window and id, and asks the registry about them for six days. If a junk id is later given out, its windows are read again for nothing. With `recounts: off`,
 or if the input is gone by then, totals over them stay open. A notice has one more number, which older builds pass over. `stragglers_included` can now be above 0 with no slow clock.

@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.cli.bill.Bill;
 import dev.weir.cli.bill.BillCsv;
 import dev.weir.cli.bill.MisreadVersions;
+import dev.weir.cli.bill.UnconfirmedSchemaCheck;
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.SetupException;
@@ -89,6 +90,9 @@ final class BillOptions {
       totals = readIfWhole(settings, bill).orElse(totals);
     }
     judge(settings, history, totals, tolerance);
+    if (!shortfallOptions.unknownSchemasAreInvalid()) {
+      UnconfirmedSchemaCheck.require(settings, history, bill);
+    }
     if (bill.spansAnEdit()) {
       System.err.println(
           "weir: The query was edited in this time. Its columns are computed as in the last window.");

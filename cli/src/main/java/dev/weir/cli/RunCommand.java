@@ -137,7 +137,7 @@ final class RunCommand implements Callable<Integer> {
         var unsaved =
             new AbsentGatewayWatch(
                 new RetentionHold(settings, new TopicNames(node.job().namespace())),
-                node.history()::get,
+                node.history(),
                 node::nowMs)) {
       started.complete(node);
       boolean needsAGateway =

@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.recount.SchemaMiss;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
@@ -10,6 +11,7 @@ import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicFollower;
 import dev.weir.kafka.probe.ProvenAdmin;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -113,6 +115,11 @@ public record NodeContext(
   public ProducerRecord<byte[], byte[]> record(
       String topic, int partition, byte[] key, byte[] value) {
     return JobIdHeader.mark(new ProducerRecord<>(topic, partition, key, value), manifest.id());
+  }
+
+  public ProducerRecord<byte[], byte[]> recordOf(SchemaMiss miss) {
+    return record(
+        topics().recountLedger(), 0, miss.key().getBytes(StandardCharsets.UTF_8), miss.toBytes());
   }
 
   /** Whether a record in one of this version's topics is from a node of another job. */

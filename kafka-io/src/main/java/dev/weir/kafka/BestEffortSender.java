@@ -1,6 +1,8 @@
 package dev.weir.kafka;
 
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -38,13 +40,23 @@ public final class BestEffortSender {
 
   /** Never blocks. */
   public void offer(ProducerRecord<byte[], byte[]> record) {
+    var unused = offerAll(List.of(record));
+  }
+
+  /**
+   * The same for some that are sent together. What it gives never completes if they are dropped.
+   */
+  public CompletableFuture<Void> offerAll(List<ProducerRecord<byte[], byte[]>> records) {
+    CompletableFuture<Void> saved = new CompletableFuture<>();
     thread.execute(
         () -> {
           try {
-            KafkaFutures.await(producer.send(record));
+            records.stream().map(producer::send).toList().forEach(KafkaFutures::await);
+            saved.complete(null);
           } catch (KafkaException | IllegalStateException failedOrClosed) {
-            LOG.debug("A record for {} was dropped", record.topic(), failedOrClosed);
+            LOG.debug("A record for {} was dropped", records.get(0).topic(), failedOrClosed);
           }
         });
+    return saved;
   }
 }

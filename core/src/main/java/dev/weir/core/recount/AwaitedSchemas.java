@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -15,47 +18,68 @@ import java.util.function.Predicate;
  */
 public final class AwaitedSchemas {
 
-  /** By default an older window's input is about to go, and it is in no gateway's totals. */
+  /**
+   * By default an older window's input and decisions are about to go, so it cannot be read again.
+   */
   private static final long KEPT_MS = 6 * 24 * 3_600_000L;
 
   private static final int MOST = 100_000;
 
-  private final NavigableSet<SchemaMiss> awaited =
-      new TreeSet<>(Comparator.comparingLong(SchemaMiss::windowMs).thenComparing(SchemaMiss::id));
+  /** No window is cut to fewer to make room, so that a flood in one costs no other its own. */
+  private static final int FEW = 16;
+
+  private static final Comparator<SchemaMiss> LIKELIEST_FIRST =
+      Comparator.comparing(SchemaMiss::kind).thenComparingInt(SchemaMiss::id);
+
+  private final NavigableMap<Long, NavigableSet<SchemaMiss>> byWindow = new TreeMap<>();
+  private final NavigableSet<Long> crowdedWindows = new TreeSet<>();
+  private int size;
 
   /** The keys of those that it has let go of, and that the ledger still has. */
   private final Set<String> spentKeys = new HashSet<>();
 
   public void add(SchemaMiss miss) {
-    awaited.add(miss);
+    NavigableSet<SchemaMiss> ofWindow =
+        byWindow.computeIfAbsent(miss.windowMs(), any -> new TreeSet<>(LIKELIEST_FIRST));
+    size += ofWindow.add(miss) ? 1 : 0;
     spentKeys.remove(miss.key());
-    NavigableSet<SchemaMiss> ofWindow = ofWindow(miss.windowMs());
-    if (ofWindow.size() > SchemaMiss.MOST_IN_A_WINDOW) {
-      drop(ofWindow.last());
-    } else if (awaited.size() > MOST) {
-      drop(awaited.first());
+    if (ofWindow.size() > FEW) {
+      crowdedWindows.add(miss.windowMs());
+    }
+    if (size > MOST) {
+      drop(
+          byWindow
+              .get(crowdedWindows.isEmpty() ? byWindow.firstKey() : crowdedWindows.first())
+              .last());
     }
   }
 
-  private NavigableSet<SchemaMiss> ofWindow(long windowMs) {
-    return awaited.subSet(
-        new SchemaMiss(windowMs, 0), true, new SchemaMiss(windowMs, Integer.MAX_VALUE), true);
-  }
-
   private void drop(SchemaMiss miss) {
-    awaited.remove(miss);
+    NavigableSet<SchemaMiss> ofWindow = byWindow.get(miss.windowMs());
+    ofWindow.remove(miss);
+    size--;
+    if (ofWindow.size() <= FEW) {
+      crowdedWindows.remove(miss.windowMs());
+    }
+    if (ofWindow.isEmpty()) {
+      byWindow.remove(miss.windowMs());
+    }
     spentKeys.add(miss.key());
   }
 
   /** Oldest first, less those that have grown too old. */
   public List<SchemaMiss> at(long nowMs) {
-    List.copyOf(awaited.headSet(new SchemaMiss(nowMs - KEPT_MS, 0))).forEach(this::drop);
-    return List.copyOf(awaited);
+    allOf(byWindow.headMap(nowMs - KEPT_MS)).forEach(this::drop);
+    return allOf(byWindow);
   }
 
-  /** Lets go of some of a window's, since it will be read again. */
-  public void settle(long windowMs, Predicate<SchemaMiss> hasCome) {
-    ofWindow(windowMs).stream().filter(hasCome).toList().forEach(this::drop);
+  private static List<SchemaMiss> allOf(Map<Long, NavigableSet<SchemaMiss>> windows) {
+    return windows.values().stream().flatMap(Set::stream).toList();
+  }
+
+  /** Lets go of some of a window's, since it will be read again or need not be. */
+  public void settle(long windowMs, Predicate<SchemaMiss> isSettled) {
+    allOf(byWindow.subMap(windowMs, windowMs + 1)).stream().filter(isSettled).forEach(this::drop);
   }
 
   /** The keys to delete from the ledger. Each is given once. */

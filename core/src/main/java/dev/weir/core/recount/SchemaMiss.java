@@ -5,20 +5,46 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Says that a result or a recount took events of a window for invalid, since the registry had no
- * schema with their id. If it ever has one, the window must be read again.
+ * Says that a result or a recount read events of a window without the registry's schema for their
+ * id. The window must be read again if that turns out to have mattered.
  */
-public record SchemaMiss(long windowMs, int id) {
+public record SchemaMiss(long windowMs, int id, Kind kind) {
 
   /** Junk ids are endless. Registries count up from 1, so the lowest are the likeliest to come. */
-  public static final int MOST_IN_A_WINDOW = 16;
+  public static final int MOST_IN_A_WINDOW = 10_000;
 
   private static final int VERSION = 1;
-  private static final String KEY_PREFIX = "no schema ";
 
-  /** Those that are worth recording. */
+  /**
+   * Each has keys of its own in the recount ledger, so that an older build passes over a new one.
+   */
+  public enum Kind {
+    /**
+     * The registry was silent, so they were read by a copy. It may have given the id to another.
+     */
+    UNCONFIRMED("unconfirmed schema "),
+    /** The registry had no schema, so they were taken for invalid. One may yet come. */
+    UNKNOWN("no schema ");
+
+    private final String keyPrefix;
+
+    Kind(String keyPrefix) {
+      this.keyPrefix = keyPrefix;
+    }
+
+    private static Optional<Kind> of(String key) {
+      return Stream.of(values()).filter(kind -> key.startsWith(kind.keyPrefix)).findAny();
+    }
+  }
+
+  public SchemaMiss(long windowMs, int id) {
+    this(windowMs, id, Kind.UNKNOWN);
+  }
+
+  /** Those of some unknown ids that are worth recording. */
   public static List<SchemaMiss> of(long windowMs, Collection<Integer> ids) {
     return ids.stream()
         .sorted()
@@ -27,21 +53,32 @@ public record SchemaMiss(long windowMs, int id) {
         .toList();
   }
 
+  public static List<SchemaMiss> ofUnconfirmed(long windowMs, Collection<Integer> ids) {
+    return ids.stream().map(id -> new SchemaMiss(windowMs, id, Kind.UNCONFIRMED)).toList();
+  }
+
   /** Its key in the recount ledger. */
   public String key() {
-    return KEY_PREFIX + windowMs + " " + id;
+    return kind.keyPrefix + windowMs + " " + id;
   }
 
   public static boolean isKey(String key) {
-    return key.startsWith(KEY_PREFIX);
+    return Kind.of(key).isPresent();
   }
 
   public byte[] toBytes() {
     return new WireWriter().number(VERSION).number(windowMs).number(id).seal();
   }
 
-  public static Optional<SchemaMiss> parse(byte[] bytes) {
-    return WireReader.parse(
-        bytes, in -> in.number() == VERSION ? new SchemaMiss(in.number(), in.integer()) : null);
+  public static Optional<SchemaMiss> parse(String key, byte[] bytes) {
+    return Kind.of(key)
+        .flatMap(
+            kind ->
+                WireReader.parse(
+                    bytes,
+                    in ->
+                        in.number() == VERSION
+                            ? new SchemaMiss(in.number(), in.integer(), kind)
+                            : null));
   }
 }

@@ -158,11 +158,17 @@ class RecountBacklogTest {
   }
 
   @Test
+  void aLateSchemaIsAwaitedAmongThousandsOfJunkIds() {
+    assertThat(SchemaMiss.of(0, IntStream.rangeClosed(1, 5000).boxed().toList()))
+        .contains(new SchemaMiss(0, 5000));
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: J-9, a late schema is forgotten behind 16 lower unknown ids",
+      value = "Known issue: J-9, a late schema is forgotten behind 10,000 lower unknown ids",
       withExceptions = AssertionError.class)
   void aLateSchemaIsAwaitedAmongAnyNumberOfJunkIds() {
-    assertThat(SchemaMiss.of(0, IntStream.rangeClosed(1, 17).boxed().toList()))
-        .contains(new SchemaMiss(0, 17));
+    assertThat(SchemaMiss.of(0, IntStream.rangeClosed(1, 10_001).boxed().toList()))
+        .contains(new SchemaMiss(0, 10_001));
   }
 }

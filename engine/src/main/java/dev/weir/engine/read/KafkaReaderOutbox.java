@@ -1,7 +1,5 @@
 package dev.weir.engine.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
@@ -18,6 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -101,12 +101,18 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   private void checkSchemas(PendingOutput pending, String registry) {
     SamplingRecord read = pending.output.samplingRecord();
     long windowMs = read.header().windowMs();
-    SchemaMiss.of(windowMs, read.unknownSchemas()).forEach(this::note);
+
     var schedule = new DeadlineSchedule(context.compiled().job());
     long patienceMs = schedule.registryPatienceMs(windowMs, context.clock().nowMs());
     pending.unacknowledged.incrementAndGet();
-    SchemaRecheck.at(registry)
+    CompletableFuture<Void> noted =
+        note(SchemaMiss.of(windowMs, read.unknownSchemas()))
+            .completeOnTimeout(null, patienceMs, TimeUnit.MILLISECONDS);
+    SchemaRecheck recheck = SchemaRecheck.at(registry);
+    long readNanos = System.nanoTime();
+    recheck
         .findsChange(pending.output.schemas(), patienceMs)
+        .thenCombine(noted, (hasChanged, none) -> hasChanged)
         .thenAccept(
             hasChanged -> {
               if (hasChanged) {
@@ -114,6 +120,11 @@ final class KafkaReaderOutbox implements Reader.Outbox {
                 LOG.warn(
                     "The registry has given a schema's id to another, so some input of the window at {} must be read again",
                     Instant.ofEpochMilli(windowMs));
+              } else {
+                note(
+                    SchemaMiss.ofUnconfirmed(
+                        windowMs,
+                        recheck.unconfirmedAmong(pending.output.schemas().keySet(), readNanos)));
               }
               acknowledge(pending);
             });
@@ -125,10 +136,11 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     }
   }
 
-  /** No partial waits for it, since results must not depend on the recount ledger. */
-  private void note(SchemaMiss miss) {
-    byte[] key = miss.key().getBytes(UTF_8);
-    misses.offer(context.record(context.topics().recountLedger(), 0, key, miss.toBytes()));
+  /** No partial waits long for them, since results must not depend on the recount ledger. */
+  private CompletableFuture<Void> note(List<SchemaMiss> some) {
+    return some.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : misses.offerAll(some.stream().map(context::recordOf).toList());
   }
 
   /** Advances each unsaved output to its next step. */

@@ -8,15 +8,19 @@ import dev.weir.core.job.Job;
 import dev.weir.core.recount.AwaitedSchemas;
 import dev.weir.core.recount.SchemaMiss;
 import dev.weir.query.binary.SavedSchema;
+import dev.weir.query.binary.SchemaRecheck;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
 /**
  * Looks out for schemas that results and recounts did without, and names the windows to read again
- * when one comes. It never waits for the registry. One thread owns an instance.
+ * when one comes, or an id turns out to have been given to another. It never waits for the
+ * registry. One thread owns an instance.
  */
 final class LateSchemaWatcher {
 
@@ -36,7 +40,9 @@ final class LateSchemaWatcher {
     this.hasResult = hasResult;
   }
 
-  /** Says whether it named any. A miss is kept until {@code reopen} has returned for its window. */
+  /**
+   * Says whether it let go of any. A miss is kept until {@code reopen} has returned for its window.
+   */
   boolean look(long nowMs, LongConsumer reopen) {
     if (Math.abs(nowMs - lookedMs) < EVERY_MS) {
       return false;
@@ -46,6 +52,12 @@ final class LateSchemaWatcher {
     misses.stream()
         .collect(groupingBy(this::registryOf, mapping(SchemaMiss::id, toSet())))
         .forEach((registry, ids) -> registry.ifPresent(at -> SavedSchema.lookFor(at, ids)));
+    Set<SchemaMiss> confirmed =
+        misses.stream().filter(miss -> isConfirmed(miss, nowMs)).collect(toSet());
+    confirmed.stream()
+        .map(SchemaMiss::windowMs)
+        .distinct()
+        .forEach(windowMs -> awaited.settle(windowMs, confirmed::contains));
     List<Long> due =
         misses.stream()
             .filter(miss -> hasCome(miss) && hasResult.test(miss.windowMs()))
@@ -57,12 +69,30 @@ final class LateSchemaWatcher {
       reopen.accept(windowMs);
       awaited.settle(windowMs, this::hasCome);
     }
-    return !due.isEmpty();
+    return !due.isEmpty() || !confirmed.isEmpty();
   }
 
   /** Only once it is saved, since any node may be the one to read the window again. */
   private boolean hasCome(SchemaMiss miss) {
-    return registryOf(miss).filter(at -> SavedSchema.isSaved(at, miss.id())).isPresent();
+    return registryOf(miss)
+        .filter(
+            at ->
+                switch (miss.kind()) {
+                  case UNKNOWN -> SavedSchema.isSaved(at, miss.id());
+                  case UNCONFIRMED -> SavedSchema.isReused(at, miss.id());
+                })
+        .isPresent();
+  }
+
+  private boolean isConfirmed(SchemaMiss miss, long nowMs) {
+    if (miss.kind() != SchemaMiss.Kind.UNCONFIRMED) {
+      return false;
+    }
+    var age =
+        Duration.ofMillis(nowMs - miss.windowMs() - jobAt.apply(miss.windowMs()).windowLengthMs());
+    return registryOf(miss)
+        .filter(at -> SchemaRecheck.at(at).isConfirmed(miss.id(), age))
+        .isPresent();
   }
 
   private Optional<String> registryOf(SchemaMiss miss) {

@@ -1,11 +1,13 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.recount.AwaitedSchemas;
 import dev.weir.core.recount.LaterEdgeFinder;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.SchemaMiss;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.Metric;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
@@ -78,6 +81,8 @@ final class RecountCoordinator implements WorkerThread.Task {
   private LaterEdgeFinder laterEdges;
   private ComposedCorrections corrections;
   private LateSchemaWatcher lateSchemas;
+  private AwaitedSchemas awaitedSchemas = new AwaitedSchemas();
+  private Uuid ledgerId = Uuid.ZERO_UUID;
 
   // The writer, and the most shards that it may write for.
   private FencedWriter writer;
@@ -157,7 +162,9 @@ final class RecountCoordinator implements WorkerThread.Task {
     backlog = log.claim(reader);
     laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
     corrections = new ComposedCorrections(context, throttle, log, backlog);
-    lateSchemas = new LateSchemaWatcher(log.awaitedSchemas(), this::outlineAt, backlog::hasSeen);
+    keepSchemaMisses();
+    awaitedSchemas = log.awaitedSchemas();
+    lateSchemas = new LateSchemaWatcher(awaitedSchemas, this::outlineAt, backlog::hasSeen);
     savedMs = nowMs();
   }
 
@@ -197,6 +204,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (nowMs() - checkedMs > CHECK_MS) {
       checkedMs = nowMs();
       log.passFinishedVersions(reader);
+      keepSchemaMisses();
       if (log.isOutdated(reader)) {
         LOG.warn(
             "Topic {} was deleted, so its recounts are made again", context.topics().recounts());
@@ -212,6 +220,16 @@ final class RecountCoordinator implements WorkerThread.Task {
         .inputGaps()
         .map(gaps -> backlog.next(WINDOWS_IN_HAND, ms -> !gaps.awaitsAcceptance(ms, endOf(ms))))
         .orElse(List.of());
+  }
+
+  /** Unlike the backlog, they cannot be worked out again from results if the ledger is deleted. */
+  private void keepSchemaMisses() {
+    Uuid id = reader.describe(context.topics().recountLedger()).topicId();
+    List<SchemaMiss> lost = id.equals(ledgerId) ? List.of() : awaitedSchemas.at(nowMs());
+    if (!lost.isEmpty()) {
+      log.restore(lost);
+    }
+    ledgerId = id;
   }
 
   private void reopenForSchema(long windowMs) {

@@ -195,7 +195,9 @@ final class RecountPublisher implements AutoCloseable {
 
   /** Empty for the tombstone of one. */
   private Optional<SchemaMiss> miss(ConsumerRecord<byte[], byte[]> record) {
-    return ledger.isOwn(record) ? SchemaMiss.parse(record.value()) : Optional.empty();
+    return ledger.isOwn(record)
+        ? SchemaMiss.parse(new String(record.key(), UTF_8), record.value())
+        : Optional.empty();
   }
 
   private void follow(TopicPartition partition, long offset) {
@@ -344,6 +346,14 @@ final class RecountPublisher implements AutoCloseable {
     writer.begin();
     send(REQUESTS, RecountRequest.toBytes(requests));
     writer.commit();
+  }
+
+  /** Writes some misses to a ledger that has lost them. */
+  void restore(List<SchemaMiss> misses) {
+    writer.begin();
+    misses.forEach(miss -> send(miss.key(), miss.toBytes()));
+    writer.commit();
+    misses.forEach(awaitedSchemas::add);
   }
 
   /** Saves the backlog, so that the next coordinator need not read the same results again. */

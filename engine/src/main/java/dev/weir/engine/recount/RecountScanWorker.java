@@ -20,6 +20,7 @@ import dev.weir.engine.scan.RangeScanner;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.Decoders;
 import dev.weir.query.binary.SavedSchema;
+import dev.weir.query.binary.SchemaRecheck;
 import io.micrometer.core.instrument.Counter;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -204,13 +206,21 @@ final class RecountScanWorker implements WorkerThread.Task {
     events.increment((double) partials.get(0).counts().events());
   }
 
+  private List<SchemaMiss> schemaMisses() {
+    Job job = context.history().get().jobAt(task.windowMs());
+    long ageMs = context.clock().nowMs() - task.windowMs() - job.windowLengthMs();
+    long endedNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs);
+    List<SchemaMiss> misses = new ArrayList<>(SchemaMiss.of(task.windowMs(), lackedSchemas));
+    job.encoding()
+        .registry()
+        .map(at -> SchemaRecheck.at(at).unconfirmed(endedNanos))
+        .ifPresent(ids -> misses.addAll(SchemaMiss.ofUnconfirmed(task.windowMs(), ids)));
+    return misses;
+  }
+
   private void report() {
     Optional<UnrecountableReason> obstacle = pass.obstacle().map(RangeScan.Obstacle::reason);
-    for (SchemaMiss miss : SchemaMiss.of(task.windowMs(), lackedSchemas)) {
-      byte[] key = RecountPublisher.key(miss.key());
-      unacknowledged.add(
-          producer.send(context.record(context.topics().recountLedger(), 0, key, miss.toBytes())));
-    }
+    schemaMisses().forEach(miss -> unacknowledged.add(producer.send(context.recordOf(miss))));
     try {
       unacknowledged.forEach(KafkaFutures::await);
     } catch (RecordTooLargeException e) {

@@ -40,7 +40,12 @@ class LateSchemaWatcherTest {
       new LateSchemaWatcher(awaited, ms -> job, ms -> ms < publishedToMs);
 
   private void save(int id) {
-    var copy = new WireWriter().number(1).text(address).number(id).text("AVRO").text("\"int\"");
+    save(id, "int");
+  }
+
+  private void save(int id, String type) {
+    var copy =
+        new WireWriter().number(1).text(address).number(id).text("AVRO").text("\"" + type + "\"");
     SavedSchema.parse(copy.number(0).seal()).orElseThrow().restore();
   }
 
@@ -89,12 +94,15 @@ class LateSchemaWatcherTest {
 
   @Test
   void aFloodOfJunkIdsLeavesTheLowestAndAllAreForgottenInTheEnd() {
-    IntStream.range(1000, 2000).forEach(id -> awaited.add(new SchemaMiss(1000, id)));
+    awaited.add(new SchemaMiss(0, 500_000));
+    IntStream.range(1000, 201_000).forEach(id -> awaited.add(new SchemaMiss(1000, id)));
     awaited.add(new SchemaMiss(1000, 7));
 
-    assertThat(awaited.at(nowMs)).hasSize(16).contains(new SchemaMiss(1000, 7));
+    assertThat(awaited.at(nowMs))
+        .hasSize(100_000)
+        .startsWith(new SchemaMiss(0, 500_000), new SchemaMiss(1000, 7));
     assertThat(awaited.at(7 * DAY_MS)).isEmpty();
-    assertThat(awaited.takeSpentKeys()).hasSize(1001);
+    assertThat(awaited.takeSpentKeys()).hasSize(200_002);
   }
 
   @Test
@@ -105,5 +113,19 @@ class LateSchemaWatcherTest {
     assertThat(late.offsets()).isOne();
     assertThat(both).isEqualTo(new StragglerNotice(1000, 2, false, false, 1));
     assertThat(both.withLateSchema().offsets()).isEqualTo(3);
+  }
+
+  @Test
+  void aWindowThatWasReadByACopyIsReopenedOnlyIfItsIdHasBeenReused() {
+    save(7);
+    save(8);
+    SchemaMiss.ofUnconfirmed(1000, List.of(7)).forEach(awaited::add);
+    SchemaMiss.ofUnconfirmed(2000, List.of(8)).forEach(awaited::add);
+    assertThat(reopened()).isEmpty();
+
+    save(8, "long");
+
+    assertThat(reopened()).containsExactly(2000L);
+    assertThat(reopened()).isEmpty();
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,6 +170,10 @@ final class SchemaCache {
     return changedIn.getOrDefault(id, 0) > readIn;
   }
 
+  Set<Integer> knownIds() {
+    return known.keySet();
+  }
+
   SchemaRecheck recheck() {
     return recheck;
   }
@@ -198,10 +203,13 @@ final class SchemaCache {
       askersAhead.execute(
           () -> {
             try {
-              for (int id : nextFew(ids, lastSoughtId)) {
-                lastSoughtId = id;
-                refresh(id);
-              }
+              List<Integer> next = nextFew(ids, lastSoughtId);
+              next.forEach(id -> lastSoughtId = id);
+              // The lowest are the likeliest to come, so they do not wait their turn behind a
+              // flood.
+              Stream.concat(nextFew(ids, -1).stream(), next.stream())
+                  .distinct()
+                  .forEach(this::refresh);
             } finally {
               isLooking.set(false);
             }
@@ -219,7 +227,18 @@ final class SchemaCache {
   /** False if the registry does not answer. */
   boolean refresh(int id) {
     try {
-      registry.schema(id).ifPresent(schema -> replace(id, schema));
+      long askedNanos = System.nanoTime();
+      Optional<Registered> answer = registry.schema(id);
+      boolean isAsRead =
+          Registered.areAlike(
+              Stream.of(answer.stream(), Stream.ofNullable(known.get(id)), copiesOf(id).stream())
+                  .flatMap(each -> each)
+                  .distinct()
+                  .toList());
+      answer.ifPresent(schema -> replace(id, schema));
+      if (isAsRead && (hasSchema(id) || saved(id).isPresent())) {
+        recheck.noteConfirmed(id, askedNanos);
+      }
       return true;
     } catch (IOException e) {
       LOG.debug("The schema registry at {} does not answer", registry.address(), e);

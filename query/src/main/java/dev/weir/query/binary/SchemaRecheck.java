@@ -1,6 +1,9 @@
 package dev.weir.query.binary;
 
+import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +32,9 @@ public final class SchemaRecheck {
   /** By id, the latest wait for its answer. A question that has outlived that is dropped. */
   private final Map<Integer, CompletableFuture<Void>> waits = new ConcurrentHashMap<>();
 
+  /** By id, when the last question was put whose answer agreed with all that events are read by. */
+  private final Map<Integer, Long> confirmedNanos = new ConcurrentHashMap<>();
+
   SchemaRecheck(SchemaCache schemas) {
     this.schemas = schemas;
   }
@@ -39,7 +45,8 @@ public final class SchemaRecheck {
 
   /**
    * Whether one of some ids has turned out to have another schema than it was read by. A registry
-   * that does not answer in time is taken to have changed nothing.
+   * that does not answer in time is taken to have changed nothing, until it does: see {@link
+   * #unconfirmedAmong}.
    *
    * @param editions as a decoder noted them
    */
@@ -58,6 +65,38 @@ public final class SchemaRecheck {
             (done, failure) ->
                 editions.entrySet().stream()
                     .anyMatch(read -> schemas.hasChangedSince(read.getKey(), read.getValue())));
+  }
+
+  void noteConfirmed(int id, long askedNanos) {
+    confirmedNanos.merge(id, askedNanos, Math::max);
+  }
+
+  /** Whether the registry's word shows that an id's events of this age were read rightly. */
+  public boolean isConfirmed(int id, Duration age) {
+    Long askedNanos = confirmedNanos.get(id);
+    return askedNanos != null && System.nanoTime() - askedNanos <= age.toNanos();
+  }
+
+  /** The same for all of its events so far. It asks, and waits for a few seconds at most. */
+  public boolean confirms(int id) {
+    confirmedNanos.remove(id);
+    return schemas.refresh(id) && (confirmedNanos.containsKey(id) || schemas.saved(id).isEmpty());
+  }
+
+  /**
+   * Those of some ids that have not been confirmed since a {@link System#nanoTime}. It leaves out
+   * any that is known to be reused, since no event is read by that.
+   */
+  public List<Integer> unconfirmedAmong(Collection<Integer> ids, long sinceNanos) {
+    return ids.stream()
+        .filter(id -> confirmedNanos.getOrDefault(id, sinceNanos - 1) - sinceNanos < 0)
+        .filter(id -> SchemaRegistry.Registered.areAlike(schemas.copiesOf(id)))
+        .toList();
+  }
+
+  /** The same among all that this process has read by. */
+  public List<Integer> unconfirmed(long sinceNanos) {
+    return unconfirmedAmong(schemas.knownIds(), sinceNanos);
   }
 
   private CompletableFuture<Void> answer(int id, CompletableFuture<Void> wait) {

@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaCacheTest {
 
@@ -431,5 +432,48 @@ class SchemaCacheTest {
     nanos.set(TimeUnit.MILLISECONDS.toNanos(ms));
     schemas.find(1);
     return schemas.isSettled(1);
+  }
+
+  @Test
+  void onlyAnAnswerThatAgreesWithTheCopyConfirmsAReading() {
+    save(record("n", "long"));
+    SchemaRecheck recheck = SchemaRecheck.at(address);
+    long readNanos = System.nanoTime();
+
+    answer = "{\"error\":\"There is no registry here\"}";
+    assertThat(recheck.confirms(1)).isFalse();
+    assertThat(recheck.unconfirmedAmong(List.of(1), readNanos)).containsExactly(1);
+    answer = served(record("n", "long"));
+    assertThat(recheck.confirms(1)).isTrue();
+    assertThat(recheck.unconfirmedAmong(List.of(1), readNanos)).isEmpty();
+    answer = served(record("m", "long"));
+    assertThat(recheck.confirms(1)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-28, a result goes by the copy while the registry is silent",
+      withExceptions = AssertionError.class)
+  void anIdThatWasReusedOutOfSightIsNotReadByItsOldSchema() {
+    save(record("n", "long", "m", "long"));
+    answer = "{\"error\":\"There is no registry here\"}";
+
+    assertThat(read(Decoders.of(job(address)), 2, 14)).as("written as m, n").isNotEqualTo("1");
+  }
+
+  /**
+   * Before a late schema comes, and after one has gone unseen, the registry says the same as of
+   * junk.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-17, J-29, a schema that no node has seen looks like junk",
+      withExceptions = AssertionError.class)
+  void eventsOfASchemaThatIsLateOrGoneAreNotInvalid() {
+    Job job = job(address);
+
+    assertThat(
+            answerOverThreeUnknownIds(RecountResultBuilder.compiled(job, job.queries())).reasons())
+        .doesNotContain(Result.Reason.INVALID_INPUT);
   }
 }

@@ -1,0 +1,135 @@
+package dev.weir.lab.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.lab.formats.LocalRegistry;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Windows that were read without the registry's schema are read again once that proves to matter.
+ */
+class SchemaMissesIT {
+
+  private static final String JOB =
+      """
+      topic: impressions
+      format: avro
+      registry: %s
+      fields:
+        price: {type: integer, min: 0, max: 100}
+      queries:
+        sales:
+          sql: SELECT SUM(price) AS total FROM impressions GROUP BY TUMBLE(INTERVAL '10' SECOND)
+      """;
+  private static final String SCHEMA =
+      """
+      {"type":"record","name":"Order","fields":[{"name":"%s","type":"int"},{"name":"%s","type":"int"}]}""";
+
+  private LocalRegistry registry;
+  private Site site;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws Exception {
+    registry = new LocalRegistry();
+    site = new Site(folder, "2s", JOB.formatted(registry.address()));
+    site.createInput(1, "LogAppendTime");
+    site.startNode("--roles", "reader,merger");
+    site.awaitWindows(windows -> !windows.isEmpty());
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+    registry.close();
+  }
+
+  @Test
+  void aWindowIsCorrectedIfItsIdWasReusedWhileTheRegistryWasSilentAndHasNoBillTillThen() {
+    registry.register(1, "AVRO", SCHEMA.formatted("price", "items"));
+    send(IntStream.of(1));
+    awaitKey(site.topics().schemas(), "1@.*");
+    long fromMs = System.currentTimeMillis() - Site.WINDOW_MS;
+
+    registry.failWith(503);
+    registry.register(1, "AVRO", SCHEMA.formatted("items", "price"));
+    send(IntStream.of(1));
+    long toMs = System.currentTimeMillis() + Site.WINDOW_MS;
+    awaitKey(site.topics().recountLedger(), "unconfirmed schema .* 1");
+    site.awaitWindowsPast(toMs);
+    MistakesIT.assertExplained(
+        site.start(
+            "recount", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs),
+        "has not confirmed");
+
+    registry.failWith(0);
+
+    awaitCorrectionWith("invalid_input");
+  }
+
+  @Test
+  void aLateSchemaIsAwaitedBehindManyJunkIdsAndThroughTheLossOfTheLedger() throws Exception {
+    send(IntStream.rangeClosed(1, 100));
+    awaitKey(site.topics().recountLedger(), "no schema .* 100");
+    await().atMost(Site.PATIENCE).until(() -> has(site.topics().recounts(), "invalid_input"));
+    try (Admin admin = site.kafka().admin()) {
+      admin.deleteTopics(List.of(site.topics().recountLedger())).all().get();
+    }
+    site.awaitWindowsPast(System.currentTimeMillis());
+    awaitKey(site.topics().recountLedger(), "no schema .* 100");
+
+    registry.register(100, "AVRO", SCHEMA.formatted("items", "price"));
+
+    awaitCorrectionWith("\"low\":7,");
+  }
+
+  /** An event of each id, whose numbers are 1 and 7. */
+  private void send(IntStream ids) {
+    try (var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
+      for (int id : ids.toArray()) {
+        byte[] value =
+            ByteBuffer.allocate(7).put((byte) 0).putInt(id).put(new byte[] {2, 14}).array();
+        var unused = producer.send(new ProducerRecord<>(site.input(), value));
+      }
+    }
+  }
+
+  private void awaitKey(String topic, String pattern) {
+    List<String> keys = new ArrayList<>();
+    RecordSink sink = RecordSink.of(record -> keys.add(new String(record.key(), UTF_8)));
+    await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              try (TopicReader reader = new TopicReader(site.kafka())) {
+                reader.readAll(topic, sink);
+              }
+              return keys.stream().anyMatch(key -> key.matches(pattern));
+            });
+  }
+
+  private void awaitCorrectionWith(String text) {
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> has(site.topics().corrections(), text) || has(site.topics().recounts(), text));
+  }
+
+  private boolean has(String topic, String text) {
+    return site.results(topic).stream().anyMatch(record -> record.text().contains(text));
+  }
+}
