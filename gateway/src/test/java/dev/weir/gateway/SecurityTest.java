@@ -438,16 +438,7 @@ class SecurityTest {
   @Test
   void servesHttpsAndNothingInTheClear() throws Exception {
     Path keystore = folder.resolve("keys.p12");
-    List<String> keytool = new ArrayList<>();
-    keytool.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-    keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=weir"));
-    keytool.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", "hunter22"));
-    keytool.addAll(List.of("-keystore", keystore.toString()));
-    assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
-    var trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(KeyStore.getInstance(keystore.toFile(), "hunter22".toCharArray()));
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, trust.getTrustManagers(), null);
+    SSLContext tls = newKeyIn(keystore);
     HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
     Path password = Files.writeString(folder.resolve("password"), "hunter22\n");
 
@@ -465,6 +456,21 @@ class SecurityTest {
                     options("127.0.0.1", Optional.of(new HttpListener.Tls(keystore, secret)))))
         .isInstanceOf(SetupException.class)
         .hasMessageNotContaining("ssss");
+  }
+
+  /** Gives a client that trusts it. */
+  static SSLContext newKeyIn(Path keystore) throws Exception {
+    List<String> keytool = new ArrayList<>();
+    keytool.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    keytool.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=weir"));
+    keytool.addAll(List.of("-ext", "san=ip:127.0.0.1", "-storepass", "hunter22"));
+    keytool.addAll(List.of("-keystore", keystore.toString()));
+    assertThat(new ProcessBuilder(keytool).start().waitFor()).isZero();
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(KeyStore.getInstance(keystore.toFile(), "hunter22".toCharArray()));
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    return tls;
   }
 
   private static int status(HttpClient client, String url) throws Exception {

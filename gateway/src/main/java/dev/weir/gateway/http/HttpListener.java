@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.limit.ConnectionLimiter;
+import dev.weir.gateway.limit.FairHandshakes;
 import dev.weir.gateway.limit.HeaderCountLimit;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,9 +16,10 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.SelectorManager;
-import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.Request;
@@ -107,8 +109,11 @@ public final class HttpListener implements AutoCloseable {
     }
     HeaderCountLimit requests = new HeaderCountLimit(http);
     requests.addEventListener(connections);
-    var protocols =
-        AbstractConnectionFactory.getFactories(tls.map(HttpListener::keys).orElse(null), requests);
+    ConnectionFactory[] protocols =
+        Stream.concat(
+                tls.map(its -> new FairHandshakes(keys(its), requests.getProtocol())).stream(),
+                Stream.of(requests))
+            .toArray(ConnectionFactory[]::new);
     // One acceptor thread, since during a flood the selector would otherwise do nothing but accept.
     connector = new ServerConnector(server, 1, 1, protocols);
     connector.addEventListener(new Pending());
