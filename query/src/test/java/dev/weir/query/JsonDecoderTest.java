@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonDecoderTest {
 
@@ -191,6 +192,34 @@ class JsonDecoderTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(slices.length);
     assertThat(IntStream.range(0, 4).mapToObj(event::text))
         .containsExactly("200", "1999", "", "1800000000000");
+  }
+
+  /** A stack trace takes more than this allows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'n':1.5", "'n':'2.5'", "'n':1e30", "'ts':'0000-00-00'", "'ts':1e30"})
+  void aBadValueCostsNoException(String member) {
+    JsonDecoder optional =
+        new JsonDecoder(
+            JobFile.parse(
+                """
+                topic: t
+                fields:
+                  n: {type: integer, optional: true}
+                  ts: {type: timestamp, optional: true}
+                queries: {q: {sql: "SELECT SUM(n), MAX(ts) FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
+                """));
+    Slice bad = Slice.among(("{" + member + "}").replace('\'', '"').getBytes(UTF_8), new Random(1));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    assertThat(optional.decode(bad.buffer(), bad.start(), bad.length(), event)).isNotNull();
+
+    long leastBytes = Long.MAX_VALUE;
+    for (int each = 0; each < 10; each++) {
+      long before = threads.getCurrentThreadAllocatedBytes();
+      optional.decode(bad.buffer(), bad.start(), bad.length(), event);
+      leastBytes = Math.min(leastBytes, threads.getCurrentThreadAllocatedBytes() - before);
+    }
+
+    assertThat(leastBytes).isLessThan(1800);
   }
 
   private void checkAllocatesNothing(JsonDecoder by, Predicate<Slice> isPlain) {

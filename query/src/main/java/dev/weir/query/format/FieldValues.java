@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Locale;
@@ -137,7 +138,7 @@ public final class FieldValues {
     }
     BigDecimal number = isBoolean && isStrict ? null : numberOf(value, isStrict);
     if (field.type() == Field.Type.TIMESTAMP) {
-      return number == null ? epochMs(field, value) : Long.valueOf(epochMs(field, number));
+      return number == null ? epochMs(field, value) : epochMs(field, number);
     }
     if (number == null) {
       return null;
@@ -145,7 +146,14 @@ public final class FieldValues {
     BigDecimal units = number.scaleByPowerOfTen(field.scale());
     return field.type() == Field.Type.DECIMAL && field.reading().rounds()
         ? rounded(units, RoundingMode.HALF_UP)
-        : units.longValueExact();
+        : whole(units);
+  }
+
+  /** Null unless it is whole and fits. An exception would cost a flood of bad values far more. */
+  private static Long whole(BigDecimal number) {
+    long digits = (long) number.precision() - number.scale();
+    long whole = digits > 0 && digits < 20 ? number.longValue() : 0;
+    return BigDecimal.valueOf(whole).compareTo(number) == 0 ? whole : null;
   }
 
   private static BigDecimal numberOf(Object value, boolean isStrict) {
@@ -160,17 +168,17 @@ public final class FieldValues {
     return value instanceof BigDecimal number ? number : null;
   }
 
-  private static long rounded(BigDecimal number, RoundingMode how) {
+  private static Long rounded(BigDecimal number, RoundingMode how) {
     boolean isCheap = Math.abs(number.scale()) <= 3 * LONGEST_NUMBER;
-    return (isCheap ? number.setScale(0, how) : number).longValueExact();
+    return whole(isCheap ? number.setScale(0, how) : number);
   }
 
-  private static long epochMs(Field field, BigDecimal number) {
+  private static Long epochMs(Field field, BigDecimal number) {
     BigDecimal ms =
         number.multiply(
             BigDecimal.valueOf(field.reading().unit().nanos(), NANOS_DIGITS_IN_MS)
                 .stripTrailingZeros());
-    return field.reading().strict() ? ms.longValueExact() : rounded(ms, RoundingMode.FLOOR);
+    return field.reading().strict() ? whole(ms) : rounded(ms, RoundingMode.FLOOR);
   }
 
   private static Long epochMs(Field field, Object value) {
@@ -183,7 +191,7 @@ public final class FieldValues {
       return ms;
     }
     Matcher time = TIME.matcher(text);
-    if (!time.matches()) {
+    if (!time.matches() || !isInCalendar(time.group("day"))) {
       return null;
     }
     String ofDay =
@@ -199,6 +207,14 @@ public final class FieldValues {
         .atZone(zone)
         .toInstant()
         .toEpochMilli();
+  }
+
+  private static boolean isInCalendar(String day) {
+    int month = Integer.parseInt(day, 5, 7, 10);
+    return month >= 1
+        && month <= 12
+        && YearMonth.of(Integer.parseInt(day, 0, 4, 10), month)
+            .isValidDay(Integer.parseInt(day, 8, 10, 10));
   }
 
   private static String part(Matcher time, String name, String ifAbsent) {
