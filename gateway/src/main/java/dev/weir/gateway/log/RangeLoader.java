@@ -7,6 +7,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.store.BacklogSearch;
 import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.OldData;
 import dev.weir.gateway.store.ResultStore;
@@ -16,6 +17,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
@@ -78,11 +80,23 @@ public final class RangeLoader {
 
   /** A late event is counted by the window that closes after it came, which may be any since. */
   private long endOfNextToClose() {
+    long newestMs = newestCommitMs();
+    return roundUp(newestMs - store.versions().scheduleAt(query, newestMs).latenessMs());
+  }
+
+  private long newestCommitMs() {
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      long newestMs =
-          new OffsetsByTime(admin, readers.nameOf(ResultTopic.RESULTS), store.shards()).newestMs();
-      return roundUp(newestMs - store.versions().scheduleAt(query, newestMs).latenessMs());
+      return new OffsetsByTime(admin, readers.nameOf(ResultTopic.RESULTS), store.shards())
+          .newestMs();
     }
+  }
+
+  /**
+   * Only a guess, so whatever is not found from there is still sought from the window's own time.
+   */
+  private OptionalLong likelyCommitOf(long positionMs) {
+    var past = new KafkaPastResults(kafka, store.shards(), readers, new CpuShare(() -> 1));
+    return new BacklogSearch(past, query.name()).commitBefore(positionMs, newestCommitMs());
   }
 
   public void load() {
@@ -96,12 +110,12 @@ public final class RangeLoader {
     Predicate<WindowCountsByCertainty> lacksResults = counts -> counts.missing() > 0;
     for (long atMs = firstThat(lacksResults, fromMs); atMs < toMs; ) {
       long sinceMs = atMs;
-      boolean isAtEnd =
-          read(
-              ResultTopic.RESULTS,
-              atMs,
-              RESULTS_PATIENCE_MS,
-              () -> lacksResults.test(countsOf(sinceMs, toMs)));
+      BooleanSupplier wantsMore = () -> lacksResults.test(countsOf(sinceMs, toMs));
+      likelyCommitOf(sinceMs)
+          .ifPresent(
+              commitMs ->
+                  read(ResultTopic.RESULTS, sinceMs, commitMs, RESULTS_PATIENCE_MS, wantsMore));
+      boolean isAtEnd = read(ResultTopic.RESULTS, sinceMs, sinceMs, RESULTS_PATIENCE_MS, wantsMore);
       atMs =
           isAtEnd
               ? toMs
@@ -110,9 +124,9 @@ public final class RangeLoader {
     long inexactMs = firstThat(RangeLoader::lacksRecounts, fromMs);
     if (inexactMs < toMs) {
       BooleanSupplier wantsMore = () -> lacksRecounts(countsOf(inexactMs, toMs));
-      read(ResultTopic.RECOUNTS, inexactMs, RECOUNTS_PATIENCE_MS, wantsMore);
+      read(ResultTopic.RECOUNTS, inexactMs, inexactMs, RECOUNTS_PATIENCE_MS, wantsMore);
       if (store.knowsOfStragglers()) {
-        read(ResultTopic.CORRECTIONS, inexactMs, Long.MAX_VALUE, wantsMore);
+        read(ResultTopic.CORRECTIONS, inexactMs, inexactMs, Long.MAX_VALUE, wantsMore);
       }
     }
   }
@@ -143,10 +157,14 @@ public final class RangeLoader {
 
   /** Says whether it stopped at the topic's end. It waits there for a result that is due soon. */
   private boolean read(
-      ResultTopic topic, long sinceMs, long patienceMs, BooleanSupplier wantsMore) {
+      ResultTopic topic,
+      long sinceMs,
+      long firstCommitMs,
+      long patienceMs,
+      BooleanSupplier wantsMore) {
     long[] positions;
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      positions = new OffsetsByTime(admin, readers.nameOf(topic), store.shards()).at(sinceMs);
+      positions = new OffsetsByTime(admin, readers.nameOf(topic), store.shards()).at(firstCommitMs);
     }
     long waitMs =
         store.versions().scheduleAt(query, toMs - 1).dueMs(toMs) - System.currentTimeMillis();
