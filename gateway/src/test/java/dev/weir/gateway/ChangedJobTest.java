@@ -388,6 +388,13 @@ class ChangedJobTest {
             "weir_total_clipped_by_change{query=\"pacing\"} 1");
     assertThat(served.get(PACING + "totals?last=today&format=csv").text())
         .contains("clipped_by_change");
+    assertThat(
+            served
+                .get(PACING + "cumulative?last=today")
+                .json()
+                .path("clipped_by_change")
+                .asBoolean())
+        .isTrue();
     assertThat(served.get(PACING + "metrics?last=10s").text()).doesNotContain("Inf");
   }
 
@@ -411,5 +418,19 @@ class ChangedJobTest {
       assertThat(stream.next().data().get("error").asText()).isEqualTo("job_changed");
       assertThat(served.get(PACING + "latest").status()).isEqualTo(404);
     }
+  }
+
+  @Test
+  void aRemovedQueryKeepsItsTotalsWhichAreStaleIfTheyAskForMore() throws Exception {
+    served.add(window(0, 5).commit());
+    log.change(store, 1, file -> file.replace("  pacing:", "  renamed:"));
+    store.advanceTo(START + 9 * WINDOW);
+    served.clock = () -> START + 9 * WINDOW;
+
+    assertThat(served.get(TOTALS).status()).isEqualTo(200);
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(5)));
+    assertThat(served.get(TOTALS).json().get("stale").asBoolean()).isTrue();
+    assertThat(served.get(TOTALS + "&to=" + (START + WINDOW)).json().get("stale").asBoolean())
+        .isFalse();
   }
 }

@@ -51,6 +51,39 @@ class HonestDashboardIT extends BrowserFixture {
   }
 
   @Test
+  void aBreakdownWithNoWindowInTheLastMinuteShowsItsLatest() {
+    served.serve(scene.log);
+    served.add(byDevice(0).phone("c1", Log.exact(3_000_000)).commit());
+    for (int nth = 0; nth < 12; nth++) {
+      served.add(window(nth).row("c1", "east", 1).commit());
+    }
+
+    open("#pick=c1&period=1h");
+
+    see("main", "By device, only the 10 s to", "phone\t$3.00");
+  }
+
+  @Test
+  void aTotalThatAChangeHasClippedIsNotSetAgainstTheDaysBudget() {
+    Log log = new Log(1);
+    ResultStore store = log.storeOfOwnJob();
+    served
+        .serve(store, Duration.ofMinutes(1))
+        .add(log.window(0, 0).row("c1", "east", 100_000_000).commit());
+    log.change(
+        store,
+        1,
+        file -> file.replace("FROM impressions", "FROM impressions WHERE region = 'east'"));
+    served.add(log.window(1, 0).row("c1", "east", 1_000_000).commit());
+
+    open("#pick=c1&tz=UTC");
+    see(".headline", "$1.00", "the total lacks all that came before");
+    browser.findElement(By.cssSelector(".budget input")).sendKeys("100");
+
+    see(".budget", "unknown since the job was changed");
+  }
+
+  @Test
   void aNameThatWasNeverSeenHasNoFigureDuringABurst() {
     served
         .serve(scene.log)

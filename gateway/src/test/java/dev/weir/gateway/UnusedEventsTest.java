@@ -110,6 +110,13 @@ class UnusedEventsTest {
                     + row.at("/measures/spend/high"))
         .containsExactlyInAnyOrder("c1 false 100", "small true 5000000");
     assertThat(total.get("past_tolerance").asBoolean()).isTrue();
+    for (String pick : List.of("small", "c1")) {
+      try (var stream = served.follow("dashboard?pick=" + pick)) {
+        stream.next();
+        assertThat(stream.next().data().get("past_tolerance").asBoolean())
+            .isEqualTo(pick.equals("small"));
+      }
+    }
   }
 
   @Test

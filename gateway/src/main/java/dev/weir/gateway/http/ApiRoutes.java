@@ -6,6 +6,7 @@ import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.ResultStore;
 import java.util.Currency;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.server.Request;
@@ -22,6 +23,9 @@ record ApiRoutes(
       Pattern.compile(
           "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|metrics|stream|dashboard)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
+
+  /** These are answered for a removed query too, since they say so if they are stale. */
+  private static final Set<String> ABOUT_THE_PAST = Set.of("totals", "cumulative", "breakdown");
 
   /** Large totals are added up only if it runs {@code alone}, on the thread for slow requests. */
   Reply answer(String path, Request request, AccessRights access, boolean alone) {
@@ -52,7 +56,9 @@ record ApiRoutes(
   private Reply results(
       String queryName, String question, Request request, AccessRights access, boolean alone) {
     QueryParameters params = new QueryParameters(request);
-    Job job = job(params);
+    int last =
+        ABOUT_THE_PAST.contains(question) ? source.store().versions().lastWith(queryName) : 0;
+    Job job = job(params, last > 0 ? last : source.store().versions().current());
     if (question.equals("stream") && request.getHeaders().contains("Last-Event-ID")) {
       requireNotRemoved(job, queryName);
     }
@@ -79,11 +85,10 @@ record ApiRoutes(
     };
   }
 
-  /** The job as it is now, unless an earlier version is asked for. */
-  private Job job(QueryParameters params) {
+  private Job job(QueryParameters params, int usualVersion) {
     ResultStore store = source.store();
     int current = store.versions().current();
-    String asked = params.one("job_version").orElse(Integer.toString(current));
+    String asked = params.one("job_version").orElse(Integer.toString(usualVersion));
     if (!asked.matches("[1-9][0-9]{0,8}") || Integer.parseInt(asked) > current) {
       throw ApiError.badRequest("Make 'job_version' a number from 1 to " + current + ".");
     }

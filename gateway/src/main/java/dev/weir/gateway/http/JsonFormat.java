@@ -140,12 +140,14 @@ final class JsonFormat {
       JsonGenerator out,
       Query query,
       RequestedWindowRange range,
+      boolean clippedByChange,
       WindowCountsByCertainty counts,
       ShownUnusedEvents unused,
       Optional<CoverageAudit> audit,
       Optional<Long> exactByMs)
       throws IOException {
     range(out, query, range);
+    out.writeBooleanField("clipped_by_change", clippedByChange);
     counts(out, counts, unused);
     out.writeNumberField("confidence", query.stated().confidence());
     out.writeFieldName("exact_by");
@@ -159,6 +161,7 @@ final class JsonFormat {
   static ChunkedBody cumulative(
       Query query,
       RequestedWindowRange range,
+      boolean clippedByChange,
       long staleMs,
       long stepMs,
       List<String> measures,
@@ -168,6 +171,7 @@ final class JsonFormat {
             out -> {
               out.writeStartObject();
               range(out, query, range);
+              out.writeBooleanField("clipped_by_change", clippedByChange);
               staleness(out, staleMs);
               counts(out, points.get(points.size() - 1).counts(), unused);
               out.writeNumberField("confidence", query.stated().confidence());

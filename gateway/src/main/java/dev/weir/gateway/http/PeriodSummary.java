@@ -12,6 +12,7 @@ import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.gateway.totals.RangeContributions;
+import dev.weir.gateway.totals.UnusedEvents;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,9 @@ final class PeriodSummary {
   /** The total of one value of the first group field, and how it is written. */
   private record Row(GroupTotal total, SerializedString json) {}
 
+  /** All in which the headings of two tabs can differ. */
+  private record Heading(boolean isFull, ShownUnusedEvents unused) {}
+
   private final ResultStore store;
   private final Query query;
   private final RequestedWindowRange range;
@@ -47,6 +51,9 @@ final class PeriodSummary {
   private final List<Field> fields;
   private final List<String> measures;
   private final long recounts;
+  private final Job job;
+  private final UnusedEvents unused;
+  private final Optional<Long> exactByMs;
 
   /** Empty if the period reaches further back than single windows are known. */
   private final Optional<CoverageAudit> audit;
@@ -57,8 +64,7 @@ final class PeriodSummary {
   /** Managers share campaigns, so a row that one tab has needed is kept for the others. */
   private final Map<GroupFilter, Optional<Row>> kept = new ConcurrentHashMap<>();
 
-  private final byte[] fullHeading;
-  private final byte[] limitedHeading;
+  private final Map<Heading, byte[]> headings = new ConcurrentHashMap<>();
 
   /**
    * @param ranked the groups among which to find the largest for all tabs
@@ -74,7 +80,7 @@ final class PeriodSummary {
     this.store = store;
     this.query = query;
     this.range = range;
-    Job job = store.versions().jobOf(query);
+    job = store.versions().jobOf(query);
     fields = AuthorizedGroupFilter.fields(job, query);
     recounts = store.recounts();
     span = store.totals().span(query, range.fromMs(), range.toMs()).forManyTotals();
@@ -86,8 +92,8 @@ final class PeriodSummary {
             .flatMap(its -> its.sharedLeaders)
             .or(() -> ranked.map(filter -> leaders(filter, alone)));
     audit = alike.flatMap(its -> its.audit).or(this::freshAudit);
-    fullHeading = heading(job, true);
-    limitedHeading = heading(job, false);
+    unused = span.unusedSoFar();
+    exactByMs = store.exactByMs(span.counts(), range.toMs());
   }
 
   private Optional<CoverageAudit> freshAudit() {
@@ -101,42 +107,47 @@ final class PeriodSummary {
     }
   }
 
-  private byte[] heading(Job job, boolean full) {
+  private byte[] membersOf(Heading heading) {
     return members(
         out ->
             JsonFormat.summaryHeading(
                 out,
                 query,
                 range,
+                range.isClippedByChange(store.versions(), query),
                 span.counts(),
-                ShownUnusedEvents.of(span.unusedSoFar(), job, full, List.of()),
-                audit.map(its -> full ? its : its.withoutAmounts()),
-                store.exactByMs(span.counts(), range.toMs())));
+                heading.unused,
+                audit.map(its -> heading.isFull ? its : its.withoutAmounts()),
+                exactByMs));
   }
 
   /** The whole event. */
   ByteBuffer eventFor(DashboardSelection view, boolean alone) {
+    GroupFilter picked = view.picked().filter();
+    Optional<Row> seen = rowOf(picked, alone);
+    Row total = seen.or(() -> firstRow(picked, new int[0], alone)).orElseThrow();
+    boolean isFull = view.covered().access().readsEveryGroup();
+    var heading =
+        new Heading(isFull, ShownUnusedEvents.of(unused, job, isFull, List.of(total.total)));
     var event = new ByteArrayOutputStream(8192);
     event.writeBytes("event: summary\ndata: {".getBytes(StandardCharsets.UTF_8));
-    event.writeBytes(view.covered().access().readsEveryGroup() ? fullHeading : limitedHeading);
+    event.writeBytes(headings.computeIfAbsent(heading, this::membersOf));
     event.write(',');
-    event.writeBytes(own(view.picked().filter(), alone));
+    event.writeBytes(own(picked, total, seen.isPresent(), alone));
     event.write(',');
     event.writeBytes(sharedLeaders.orElseGet(() -> leaders(view.covered().filter(), alone)));
     event.writeBytes("}\n\n".getBytes(StandardCharsets.UTF_8));
     return ByteBuffer.wrap(event.toByteArray());
   }
 
-  private byte[] own(GroupFilter picked, boolean alone) {
-    Optional<Row> seen = rowOf(picked, alone);
-    Row total = seen.or(() -> firstRow(picked, new int[0], alone)).orElseThrow();
+  private byte[] own(GroupFilter picked, Row total, boolean isSeen, boolean alone) {
     Optional<Ranking> parts =
         Optional.of(positions(1, fields.size()))
             .filter(by -> by.length > 0)
             .map(by -> largest(picked, by, alone));
     return members(
         out -> {
-          out.writeBooleanField("pick_seen", seen.isPresent());
+          out.writeBooleanField("pick_seen", isSeen);
           out.writeFieldName("total");
           out.writeRawValue(total.json);
           if (parts.isPresent()) {

@@ -1,6 +1,8 @@
 package dev.weir.gateway.http;
 
+import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.gateway.store.StoredVersions;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -30,6 +32,11 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
 
   /** Times further from 1970 are taken for this, so that rounding them cannot overflow. */
   private static final long FURTHEST_MS = 999_999_999_999_999L;
+
+  /** Whether a query's total over it lacks time for which the job ran before a change. */
+  boolean isClippedByChange(StoredVersions versions, Query query) {
+    return clipped && versions.beganWithAChange(query);
+  }
 
   /** A range as it was asked for. Nothing in it depends on the gateway's clock. */
   record Asked(Optional<Long> fromMs, Optional<Long> toMs, Optional<String> last, ZoneId zone) {

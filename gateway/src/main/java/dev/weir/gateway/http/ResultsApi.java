@@ -196,7 +196,7 @@ final class ResultsApi {
       return new TotalsResponse(
           query,
           part,
-          part.clipped() && store.versions().beganWithAChange(query),
+          part.isClippedByChange(store.versions(), query),
           store.totals().span(query, part.fromMs(), part.toMs()).hasUncertainCut(),
           part.toMs() < range.toMs() ? 0 : staleMs(asked, range, query),
           sum.counts(),
@@ -317,6 +317,7 @@ final class ResultsApi {
     return JsonFormat.cumulative(
         query,
         range,
+        range.isClippedByChange(store.versions(), query),
         staleMs(asked, range, query),
         stepMs,
         measures,

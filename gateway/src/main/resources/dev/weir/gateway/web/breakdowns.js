@@ -35,7 +35,11 @@ export class Breakdowns {
 async function breakdown(view, field, range) {
   const title = `By ${words.noun(field)}`;
   try {
-    const totals = await view.ask('breakdown', { by: field, ...range, top: MOST_ROWS });
+    const ask = some => view.ask('breakdown', { by: field, ...some, top: MOST_ROWS });
+    let totals = await ask(range);
+    // Its own windows may be too long for any to lie in the range. With no start, it gives one.
+    if (!totals.windows) totals = await ask(range.to && { to: range.to });
+    if (!totals.windows) return card(title, null, element('p.soft', null, 'None of its windows has ended yet.'));
     const measures = view.job.queries.find(query => query.name === totals.query).measures.filter(measure => measure.has_total);
     const rows = totals.rows.map(row => element('tr', null,
       cells(words.valueName(row.group[field]), ...measures.map(measure => words.figure(measure, row.measures[measure.name])))));

@@ -59,7 +59,8 @@ export class RunningTotal {
       : [words.badge(quality), this.#rangeInWords(bound, summary)]);
     const inexact = !words.isSettled(total);
     fill(this.#outlook, [
-      inexact && !unknown && !summary.past_tolerance && words.whenExact(this.view.job, summary),
+      summary.clipped_by_change && 'The job was changed in this period, and the total lacks all that came before.',
+      inexact && !unknown && isMendable(summary) && words.whenExact(this.view.job, summary),
       hasLateEvents(summary) && `Up to ${words.whole(summary.events_late + summary.events_wild)} events in the stream came too late or had no usable time, not necessarily these. They are left out.`,
       total.invalid_input_seen && 'Some events in the stream were malformed, not necessarily these. They add nothing to sums.',
     ].filter(Boolean).join(' '));
@@ -77,6 +78,7 @@ export class RunningTotal {
 
   #absenceInWords(bound, total) {
     const [thing, advice] = [words.noun(this.view.field), 'Check its spelling, capitals included.'];
+    if (this.#summary.clipped_by_change) return `No such ${thing} has been seen since the change.`;
     if (words.isSettled(total)) return `No such ${thing} has events in this period. ${advice}`;
     const most = bound.high ? `, for up to ${this.unit.full(bound.high)}` : '';
     return `No such ${thing} was seen in this period. ${advice} Not every event was read, so it may have had some${most}.`;
@@ -86,7 +88,7 @@ export class RunningTotal {
   #pace() {
     const total = this.#summary?.total;
     const pace = total?.pace?.[this.measure.name];
-    if (!pace || this.#isUnseen() || this.#summary.uncounted_windows) return undefined;
+    if (!pace || this.#isUnseen() || this.#summary.uncounted_windows || this.#summary.clipped_by_change) return undefined;
     return words.dwarfs({ ...total.measures[this.measure.name], high: pace }) ? undefined : pace;
   }
 
@@ -109,13 +111,14 @@ export class RunningTotal {
     const least = this.#summary?.total.measures[this.measure.name].low ?? 0;
     const spent = this.#pace() ?? least;
     const shares = new Set([least, spent].map(amount => words.percent(amount / budget)));
-    fill(this.#budgetShare, budget > 0 && `${[...shares].join(' to ')} spent`).classList.toggle('alarm', spent > budget);
+    const share = this.#summary?.clipped_by_change ? 'unknown since the job was changed' : `${[...shares].join(' to ')} spent`;
+    fill(this.#budgetShare, budget > 0 && share).classList.toggle('alarm', spent > budget);
     const { points, refusal } = this.curves;
     if (!points.length || !this.#summary.pick_seen) return this.chart.clear(refusal);
     const bounds = points.map(point => point.bounds[0]);
     const lines = [{ name: `${words.label(this.measure.name)} so far, with its range`, color: seriesColor(0), bounds }];
     // A far-off budget would flatten the curve.
-    if (budget > 0 && budget < 4 * spent) lines.push({ name: 'Budget', color: seriesColor(4), values: bounds.map(() => budget), dashed: true });
+    if (budget > 0 && budget < 4 * spent && !this.#summary.clipped_by_change) lines.push({ name: 'Budget', color: seriesColor(4), values: bounds.map(() => budget), dashed: true });
     this.chart.draw(points.map(point => point.to), lines);
   }
 
@@ -133,6 +136,8 @@ export class RunningTotal {
       element('input', { type: 'number', min: 0, step: 'any', placeholder: 'none', value: localStorage.getItem(this.budgetKey), oninput }));
   }
 }
+
+const isMendable = ({ past_tolerance: past, total }) => !past && !total.reasons?.some(reason => ['uncertain_cut', 'misread'].includes(reason));
 
 const hasLateEvents = summary => summary.events_late > 0 || summary.events_wild > summary.events_invalid;
 
