@@ -2,6 +2,7 @@ package dev.weir.core.cut;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -126,6 +127,17 @@ public final class BoundaryOffsetSearch {
     return IntStream.range(0, stamps.size())
         .filter(i -> stamps.stream().skip(i).limit(2).allMatch(s -> s.timestampMs() >= boundaryMs))
         .mapToObj(stamps::get)
+        .findFirst();
+  }
+
+  /**
+   * When a partition began, by its first records. That is the first timestamp from {@code sinceMs}
+   * on, unless most are earlier. Empty if there are none, or most are from before {@code sinceMs}.
+   */
+  public static OptionalLong beganMs(List<Stamp> first, long sinceMs) {
+    return first.stream()
+        .mapToLong(stamp -> Math.min(stamp.timestampMs(), typicalMs(first)))
+        .filter(timeMs -> timeMs >= sinceMs)
         .findFirst();
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -156,5 +158,20 @@ class BoundaryOffsetSearchTest {
     return LongStream.range(from, Math.min(stampsMs.length, from + count))
         .mapToObj(offset -> new Stamp(offset, stampsMs[(int) offset]))
         .toList();
+  }
+
+  @Test
+  void aPartitionBeganWithItsFirstRecordUnlessThatIsWild() {
+    assertThat(beganMs(100, 200, 300, 400, 500)).hasValue(100);
+    assertThat(beganMs(1, 200, 300, 400, 500)).hasValue(200);
+    assertThat(beganMs(WILD_MS, 200, 200, 200, 500)).hasValue(200);
+    assertThat(beganMs(1, 2, 3, 400, 500)).isEmpty();
+    assertThat(beganMs()).isEmpty();
+  }
+
+  private static OptionalLong beganMs(long... stampsMs) {
+    return BoundaryOffsetSearch.beganMs(
+        IntStream.range(0, stampsMs.length).mapToObj(at -> new Stamp(at, stampsMs[at])).toList(),
+        50);
   }
 }

@@ -41,8 +41,7 @@ public final class ProducerTimestampReader implements AutoCloseable {
    */
   public OptionalLong oldestMs(long sinceMs) {
     return oldest().stream()
-        .mapToLong(BoundaryOffsetSearch::typicalMs)
-        .filter(timeMs -> timeMs >= sinceMs && timeMs != Long.MAX_VALUE)
+        .flatMapToLong(first -> BoundaryOffsetSearch.beganMs(first, sinceMs).stream())
         .min();
   }
 
