@@ -190,6 +190,13 @@ class SignInTest {
   }
 
   @Test
+  void signingOutNeedsNoProvider() throws Exception {
+    try (Served lost = gatewayOf(issuer + "/elsewhere")) {
+      assertThat(lost.send("POST", "/auth/sign-out", "", OWN_PAGE).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void oneGatewayFinishesWhatAnotherBeganAndTheCookieOpensNoResults() throws Exception {
     JsonNode start;
     try (Served other = gatewayOf(issuer)) {

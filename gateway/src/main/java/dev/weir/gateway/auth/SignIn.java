@@ -143,6 +143,9 @@ public final class SignIn {
 
   /** Revokes the token if the provider can, and returns where to send the browser. */
   public URI signOut(Optional<String> refreshToken) {
+    if (provider.metadata() == null) {
+      return client.dashboard();
+    }
     URI revocation = provider.metadata().getRevocationEndpointURI();
     if (revocation != null && refreshToken.isPresent()) {
       RefreshToken token = new RefreshToken(refreshToken.get());

@@ -215,7 +215,9 @@ public final class Router extends Handler.Abstract {
   }
 
   private Reply signIn(String path, Request request) {
-    authenticator.requireKeys();
+    if (!path.equals(SignInApi.SIGN_OUT)) {
+      authenticator.requireKeys();
+    }
     return signIn.orElseThrow().answer(path, request);
   }
 

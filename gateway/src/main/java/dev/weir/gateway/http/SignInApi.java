@@ -18,6 +18,9 @@ import org.eclipse.jetty.server.Response;
  */
 record SignInApi(SignIn signIn) {
 
+  /** It alone works without the provider. */
+  static final String SIGN_OUT = "/auth/sign-out";
+
   Reply answer(String path, Request request) {
     Router.requireMethod(request, "POST");
     Authenticator.requireOwnPage(request);
@@ -34,7 +37,7 @@ record SignInApi(SignIn signIn) {
             reply(
                 signIn.renew(
                     refreshToken(request).orElseThrow(() -> signedOut("Please sign in."))));
-        case "/auth/sign-out" -> {
+        case SIGN_OUT -> {
           String location = signIn.signOut(refreshToken(request)).toString();
           yield withCookie(Optional.empty(), Reply.json(Map.of("location", location)));
         }

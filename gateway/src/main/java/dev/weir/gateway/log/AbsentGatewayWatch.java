@@ -36,7 +36,7 @@ public final class AbsentGatewayWatch implements AutoCloseable {
   }
 
   private void watch() throws InterruptedException {
-    for (long dueMs = clock.getAsLong() + LOOK_EVERY_MS; ; Thread.sleep(PAUSE_MS)) {
+    for (long dueMs = 0; ; Thread.sleep(PAUSE_MS)) {
       long nowMs = clock.getAsLong();
       if (nowMs >= dueMs) {
         JobHistory now = history.get();

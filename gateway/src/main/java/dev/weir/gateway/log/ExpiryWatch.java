@@ -66,14 +66,13 @@ public final class ExpiryWatch implements RetryingThread.Work {
 
   @Override
   public void run() throws InterruptedException {
-    long dueMs = 0;
     long upToDateMs = clock.getAsLong();
-    for (boolean isHeld = false; ; Thread.sleep(PAUSE_MS)) {
+    for (long dueMs = 0; ; Thread.sleep(PAUSE_MS)) {
       long nowMs = clock.getAsLong();
       // Before the look, so that whatever it lets go of meanwhile is still found.
       boolean isUpToDate = UnsavedResults.isUpToDate(store);
       upToDateMs = isUpToDate || !store.ready() ? nowMs : upToDateMs;
-      if (nowMs < dueMs && !(isUpToDate && (isHeld || store.archive().expiring().isPresent()))) {
+      if (nowMs < dueMs && !(isUpToDate && hasSomethingToEnd())) {
         continue;
       }
       long overdueMs = nowMs - RetentionHold.savedWithinMs(store.job());
@@ -85,10 +84,14 @@ public final class ExpiryWatch implements RetryingThread.Work {
       } else if (!isOverdue && isUpToDate) {
         hold.release();
       }
-      isHeld = retentionMs() == RetentionHold.HELD_MS;
+
       store.archive().setExpiring(isOverdue ? look(isStuck) : Optional.empty());
       dueMs = nowMs < dueMs ? dueMs : nowMs + LOOK_EVERY_MS;
     }
+  }
+
+  private boolean hasSomethingToEnd() {
+    return store.archive().expiring().isPresent() || retentionMs() == RetentionHold.HELD_MS;
   }
 
   /** A hold does not put the trouble off, since the topics grow meanwhile. */

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -66,6 +67,18 @@ class ChurnTest {
             });
     assertThatThrownBy(() -> spend(0, windows)).hasMessageContaining("raise --disk-mb");
     assertThat(spend(windows - 12 * QUARTER, windows)).isEqualTo(12 * QUARTER);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: DISK-2, a total whose rollups do not fit the disk is refused",
+      withExceptions = AssertionError.class)
+  void aRangeThatOutgrowsTheDiskIsTotalledInParts() {
+    while (windows < 48 * QUARTER) {
+      publishQuarter(nth -> nth);
+    }
+
+    assertThatCode(() -> spend(0, windows)).doesNotThrowAnyException();
   }
 
   @Test

@@ -37,6 +37,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Durable rollups on a real broker, over more time than a gateway holds. */
 class RollupsIT {
@@ -177,6 +178,24 @@ class RollupsIT {
       await().atMost(Site.PATIENCE).until(() -> daysKept(admin, names.results()) == 7);
       assertThat(daysKept(admin, names.recounts())).isEqualTo(7);
       assertThat(daysKept(admin, names.corrections())).isEqualTo(3);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: J-59, the last results expire unsaved if every node is killed for a week",
+      withExceptions = AssertionError.class)
+  void resultsAreKeptIfEveryNodeIsKilled(@TempDir Path folder) throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = kafka.admin()) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess merger = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+
+      merger.kill();
+
+      assertThat(daysKept(admin, site.topics().results())).isEqualTo(400);
     }
   }
 
