@@ -16,6 +16,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
 import org.apache.kafka.common.message.DescribeQuorumResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -66,6 +67,9 @@ abstract class ThreeStubBrokers {
   final CompletableFuture<Void> testEnded = new CompletableFuture<>();
   KafkaSettings kafka;
 
+  /** The controllers. At first the three brokers are those too. */
+  volatile List<Integer> voters = List.of(0, 1, 2);
+
   @BeforeEach
   void start() throws IOException {
     addBrokers(3);
@@ -102,6 +106,8 @@ abstract class ThreeStubBrokers {
     final AtomicInteger descriptions = new AtomicInteger();
     final AtomicInteger commits = new AtomicInteger();
     volatile boolean isCaughtUp;
+    volatile Errors controllersError = Errors.NONE;
+    volatile long controllerAloneMs;
     volatile Belief belief = FIRST;
     volatile Errors fetchError = Errors.OFFSET_OUT_OF_RANGE;
     volatile Uuid topicId = new Uuid(1, 2);
@@ -133,17 +139,7 @@ abstract class ThreeStubBrokers {
         return new FindCoordinatorResponseData().setCoordinators(List.of(named));
       }
       if (request instanceof DescribeQuorumRequestData) {
-        var own =
-            new DescribeQuorumResponseData.ReplicaState()
-                .setReplicaId(node.id())
-                .setLogEndOffset(isCaughtUp ? 100 : 90);
-        var log =
-            new DescribeQuorumResponseData.PartitionData()
-                .setHighWatermark(100)
-                .setObservers(List.of(own));
-        return new DescribeQuorumResponseData()
-            .setTopics(
-                List.of(new DescribeQuorumResponseData.TopicData().setPartitions(List.of(log))));
+        return controllers();
       }
       if (request instanceof OffsetCommitRequestData) {
         commits.incrementAndGet();
@@ -155,6 +151,23 @@ abstract class ThreeStubBrokers {
       return request instanceof OffsetForLeaderEpochRequestData asked
           ? logEnds(asked)
           : describe((MetadataRequestData) request);
+    }
+
+    private ApiMessage controllers() {
+      if (controllersError != Errors.NONE) {
+        return new DescribeQuorumResponseData().setErrorCode(controllersError.code());
+      }
+      var own = new ReplicaState().setReplicaId(node.id()).setLogEndOffset(isCaughtUp ? 100 : 90);
+      var log =
+          new DescribeQuorumResponseData.PartitionData()
+              .setHighWatermark(100)
+              .setCurrentVoters(
+                  voters.stream().map(id -> new ReplicaState().setReplicaId(id)).toList())
+              .setObservers(List.of(own));
+      log.currentVoters().get(0).setLastFetchTimestamp(controllerAloneMs);
+      return new DescribeQuorumResponseData()
+          .setTopics(
+              List.of(new DescribeQuorumResponseData.TopicData().setPartitions(List.of(log))));
     }
 
     private short errorIn(int epoch) {
