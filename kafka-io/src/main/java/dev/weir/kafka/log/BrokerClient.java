@@ -3,6 +3,7 @@ package dev.weir.kafka.log;
 import dev.weir.core.fetch.FetchPriority;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.SharedClients;
 import dev.weir.kafka.connect.PatientSelector;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -34,6 +35,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -104,6 +106,8 @@ public final class BrokerClient implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final FetchBufferPool buffers = new FetchBufferPool();
   private final Metadata metadata;
+  private final ApiVersions versions = new ApiVersions();
+  private final SharedClients.Lease<ControllerCheck> controllers;
   private final WholeResponseSelector selector;
   private final PatientSelector connections;
   private final NetworkClient client;
@@ -160,11 +164,12 @@ public final class BrokerClient implements AutoCloseable {
             config.getLong("socket.connection.setup.timeout.max.ms"),
             time,
             true,
-            new ApiVersions(),
+            versions,
             log,
             MetadataRecoveryStrategy.REBOOTSTRAP,
             BootstrapConfiguration.DISABLED,
             false);
+    controllers = kafka.sharedWithAllCopies().lease(ControllerCheck.SHARED);
   }
 
   /** Sends a broker the cheapest request that it has, and tells the handler whether it answered. */
@@ -278,6 +283,16 @@ public final class BrokerClient implements AutoCloseable {
   /** Whether so many requests wait for a broker that one more would only add to the pile. */
   boolean isBackedUp(Node broker) {
     return waiting.containsKey(broker) && waiting.get(broker).size() >= LONG_QUEUE;
+  }
+
+  /** Whether a broker has said that it knows no such request. */
+  boolean lacks(Node broker, ApiKeys request) {
+    var known = versions.get(broker.idString());
+    return known != null && known.apiVersion(request) == null;
+  }
+
+  ControllerCheck controllers() {
+    return controllers.get();
   }
 
   /** Asks a {@link TopicQuorum}, and leaves any leader that it shows to have been replaced. */
@@ -559,5 +574,6 @@ public final class BrokerClient implements AutoCloseable {
   public void close() {
     client.close();
     metrics.close();
+    controllers.close();
   }
 }

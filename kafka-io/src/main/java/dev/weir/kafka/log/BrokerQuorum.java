@@ -1,9 +1,11 @@
 package dev.weir.kafka.log;
 
+import dev.weir.kafka.log.ControllerCheck.Standing;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,14 +22,20 @@ import org.apache.kafka.common.errors.TimeoutException;
  * half of them with one that the controller vouches for. Silence counts for nothing, and a minority
  * that is frozen delays nothing.
  *
+ * <p>A majority can be cut off from the controllers too. So it is believed only if no broker is
+ * left out of it, or it holds most of the controllers, or one of it is in touch with them.
+ *
  * <p>It runs on the thread of its {@link BrokerClient}.
  *
  * @param <A> one broker's account
  * @param <T> what follows from enough of them
  */
 final class BrokerQuorum<A, T> {
-  /** How long half of the brokers wait for another, before the controller is asked. */
-  private static final long TIE_NS = Duration.ofMillis(100).toNanos();
+  /** How long half of the brokers, or more, wait for the rest before the controller is asked. */
+  private static final long STRAGGLING_NS = Duration.ofMillis(50).toNanos();
+
+  /** By then the broker that they wait for may have been dropped, which only a new round shows. */
+  private static final long GIVE_UP_NS = Duration.ofSeconds(3).toNanos();
 
   /** What a broker says, and which brokers it takes to be alive. */
   record Testimony<A>(A account, Collection<Node> brokers) {}
@@ -36,22 +44,40 @@ final class BrokerQuorum<A, T> {
   static final class Heard<A> {
     private final Map<Node, Testimony<A>> byBroker = new HashMap<>();
 
-    /** Their word breaks a tie. */
-    private final Set<Node> vouchedFor = new HashSet<>();
+    private final Map<Node, Standing> standings = new HashMap<>();
+    private final ControllerCheck controllers;
+
+    private Heard(ControllerCheck controllers) {
+      this.controllers = controllers;
+    }
 
     Stream<A> accounts() {
       return byBroker.values().stream().map(Testimony::account);
     }
 
-    /** Whether a majority says so, of the brokers that one who says so knows of. */
+    /** Whether a majority says so that cannot have missed a change. */
     boolean mostSay(Predicate<A> claim) {
-      Predicate<Node> agrees =
-          broker -> byBroker.containsKey(broker) && claim.test(byBroker.get(broker).account());
-      int castingVote = vouchedFor.stream().anyMatch(agrees) ? 1 : 0;
-      return byBroker.values().stream()
-          .filter(testimony -> claim.test(testimony.account()))
-          .map(Testimony::brokers)
-          .anyMatch(all -> 2 * all.stream().filter(agrees).count() + castingVote > all.size());
+      Set<Node> agreed = new HashSet<>(byBroker.keySet());
+      agreed.removeIf(broker -> !claim.test(byBroker.get(broker).account()));
+      return areMost(agreed)
+          && (areAll(agreed)
+              || agreed.stream().anyMatch(standings::containsKey)
+              || controllers.areMostVoters(agreed.stream()));
+    }
+
+    /** Of the brokers that one of them knows of. One that has caught up breaks a tie. */
+    private boolean areMost(Set<Node> some) {
+      int castingVote =
+          some.stream().map(standings::get).anyMatch(Standing.CAUGHT_UP::equals) ? 1 : 0;
+      return some.stream()
+          .map(broker -> byBroker.get(broker).brokers())
+          .anyMatch(
+              all -> 2 * all.stream().filter(some::contains).count() + castingVote > all.size());
+    }
+
+    private boolean areAll(Set<Node> some) {
+      return some.size() == byBroker.size()
+          && byBroker.values().stream().map(Testimony::brokers).allMatch(some::containsAll);
     }
   }
 
@@ -65,7 +91,9 @@ final class BrokerQuorum<A, T> {
   private final Function<Heard<A>, Optional<T>> verdict;
   private final CompletableFuture<T> answer = new CompletableFuture<>();
   private final Set<Node> asked = new HashSet<>();
-  private final Heard<A> heard = new Heard<>();
+  private final Set<Node> checked = new HashSet<>();
+  private final Heard<A> heard;
+  private boolean hasHeardHalf;
   private int awaited;
 
   private BrokerQuorum(
@@ -73,6 +101,7 @@ final class BrokerQuorum<A, T> {
     this.brokers = brokers;
     this.inquiry = inquiry;
     this.verdict = verdict;
+    heard = new Heard<>(brokers.controllers());
   }
 
   /** One round of questions. It fails with a {@link TimeoutException} if it ends in no verdict. */
@@ -90,28 +119,54 @@ final class BrokerQuorum<A, T> {
     }
   }
 
-  /** Asks a broker again once the controller has said that it is up to date. */
-  private void breakTie(Node broker) {
-    long tiedNs = System.nanoTime();
-    var stillTied = new CompletableFuture<Void>();
-    expect(
-        stillTied
-            .thenCompose(none -> ControllerCheck.isCaughtUp(brokers, broker))
-            .thenCompose(
-                isCaughtUp ->
-                    isCaughtUp
-                        ? inquiry.put(broker)
-                        : CompletableFuture.completedFuture(Optional.empty()))
-            .thenAccept(
-                told ->
-                    told.ifPresent(
-                        its -> {
-                          heard.vouchedFor.add(broker);
-                          hear(broker, its);
-                        })));
+  /** Has the controller asked about each broker that answers, unless the rest are prompt. */
+  private void turnToController() {
+    long sinceNs = System.nanoTime();
+    var straggling = new CompletableFuture<Void>();
+    expect(straggling);
     brokers.sendWhenAble(
-        () ->
-            answer.isDone() || (System.nanoTime() - tiedNs >= TIE_NS && stillTied.complete(null)));
+        () -> {
+          long waitedNs = System.nanoTime() - sinceNs;
+          if (straggling.isDone() && waitedNs >= GIVE_UP_NS) {
+            fail();
+          } else if (waitedNs >= STRAGGLING_NS) {
+            List.copyOf(heard.byBroker.keySet()).forEach(this::check);
+            straggling.complete(null);
+          }
+          return answer.isDone();
+        });
+  }
+
+  /** Asks a broker again once it has shown that it is in touch with the controller. */
+  private void check(Node broker) {
+    if (!answer.isDone() && isMember(broker) && checked.add(broker)) {
+      expect(
+          heard
+              .controllers
+              .standingOf(brokers, broker)
+              .thenCompose(standing -> askAgain(broker, standing)));
+    }
+  }
+
+  private CompletableFuture<Void> askAgain(Node broker, Standing standing) {
+    verdict.apply(heard).ifPresent(answer::complete); // The controllers may be known only now.
+    if (standing == Standing.UNKNOWN || answer.isDone()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return inquiry
+        .put(broker)
+        .thenAccept(
+            told ->
+                told.ifPresent(
+                    its -> {
+                      heard.standings.put(broker, standing);
+                      hear(broker, its);
+                    }));
+  }
+
+  /** A bootstrap address is none. */
+  private boolean isMember(Node broker) {
+    return heard.byBroker.get(broker).brokers().contains(broker);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome goes to the answer.
@@ -128,24 +183,30 @@ final class BrokerQuorum<A, T> {
   }
 
   private void hear(Node broker, Testimony<A> testimony) {
-    if (!answer.isDone()) {
-      heard.byBroker.put(broker, testimony);
-      verdict
-          .apply(heard)
-          .ifPresentOrElse(answer::complete, () -> testimony.brokers().forEach(this::consult));
+    if (answer.isDone()) {
+      return;
     }
+    Collection<Node> all = testimony.brokers();
+    heard.byBroker.put(broker, testimony);
+    if (all.size() > 1 && isMember(broker)) {
+      heard.controllers.refreshVoters(brokers, broker);
+    }
+    verdict.apply(heard).ifPresentOrElse(answer::complete, () -> all.forEach(this::consult));
     if (!answer.isDone()
-        && heard.vouchedFor.isEmpty()
-        && 2 * testimony.brokers().stream().filter(heard.byBroker::containsKey).count()
-            == testimony.brokers().size()
-        && testimony.brokers().contains(broker)) {
-      breakTie(broker);
+        && !hasHeardHalf
+        && 2 * all.stream().filter(heard.byBroker::containsKey).count() >= all.size()) {
+      hasHeardHalf = true;
+      turnToController();
     }
   }
 
   private void failIfOver() {
     if (awaited == 0 && !answer.isDone()) {
-      answer.completeExceptionally(new TimeoutException("Too few brokers answer"));
+      fail();
     }
+  }
+
+  private void fail() {
+    answer.completeExceptionally(new TimeoutException("Too few brokers answer"));
   }
 }

@@ -1,53 +1,121 @@
 package dev.weir.kafka.log;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.weir.kafka.SharedClients;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.DescribeQuorumResponseData.PartitionData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeQuorumRequest;
 import org.apache.kafka.common.requests.DescribeQuorumResponse;
 
 /**
- * Asks Kafka's controller, through a broker, how much of the cluster's metadata that broker has.
+ * Asks Kafka's controller, through a broker, whether that broker is in touch with it. It also
+ * remembers who the controllers are, since they cannot be asked during an election. The clients of
+ * a process share one, from any thread.
  */
 final class ControllerCheck {
+  static final SharedClients.Kind<ControllerCheck> SHARED =
+      new SharedClients.Kind<>(kafka -> new ControllerCheck(), check -> {});
+
+  /** What is known of a broker's link to the controllers. */
+  enum Standing {
+    UNKNOWN,
+    /** A controller refused to say more, or the cluster has none that clients can ask. */
+    IN_TOUCH,
+    /** It has all of the cluster's metadata. */
+    CAUGHT_UP
+  }
+
   /** A broker that is cut off holds the question, so no other waits behind it. */
   private static final int CONNECTION = 6;
 
   /** The newest record may be on its way. */
   private static final int MOST_RECORDS_BEHIND = 1;
 
-  private ControllerCheck() {}
+  /** Controllers fetch every half second, and elect another leader after two seconds without. */
+  private static final long LEASE_MS = 1500;
 
-  /** It is false too if there is no answer, or if this client may not describe the cluster. */
-  static CompletableFuture<Boolean> isCaughtUp(BrokerClient brokers, Node broker) {
-    Node address = BrokerClient.connection(broker, CONNECTION);
-    if (brokers.isBackedUp(address)) {
-      return CompletableFuture.completedFuture(false);
+  private static final long VOTERS_REFRESH_NS = Duration.ofMinutes(1).toNanos();
+  private static final long VOTERS_RETRY_NS = Duration.ofSeconds(5).toNanos();
+
+  private volatile Set<Integer> voters = Set.of();
+  private volatile long refreshDueNs = System.nanoTime();
+
+  /** Whether some brokers are most of the controllers too, so that nothing changes without them. */
+  boolean areMostVoters(Stream<Node> brokers) {
+    Set<Integer> known = voters;
+    return 2 * brokers.map(Node::id).distinct().filter(known::contains).count() > known.size();
+  }
+
+  /** Asks who the controllers are, if that is due. */
+  void refreshVoters(BrokerClient brokers, Node broker) {
+    if (System.nanoTime() - refreshDueNs >= 0) {
+      refreshDueNs = System.nanoTime() + VOTERS_RETRY_NS;
+      var unused = standingOf(brokers, broker);
     }
-    var answer = new CompletableFuture<Boolean>();
+  }
+
+  CompletableFuture<Standing> standingOf(BrokerClient brokers, Node broker) {
+    Node address = BrokerClient.connection(broker, CONNECTION);
+    if (brokers.lacks(broker, ApiKeys.DESCRIBE_QUORUM)) {
+      return CompletableFuture.completedFuture(Standing.IN_TOUCH);
+    } else if (brokers.isBackedUp(address)) {
+      return CompletableFuture.completedFuture(Standing.UNKNOWN);
+    }
+    var answer = new CompletableFuture<Standing>();
     brokers.send(
         address,
         new DescribeQuorumRequest.Builder(
             DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION)),
         DescribeQuorumResponse.class,
         response ->
-            answer.complete(
-                response.stream()
-                    .flatMap(told -> told.data().topics().stream())
-                    .flatMap(topic -> topic.partitions().stream())
-                    .anyMatch(log -> isHeldBy(log, broker))));
+            answer.complete(response.map(told -> hear(told, broker)).orElse(Standing.UNKNOWN)));
     return answer;
   }
 
-  private static boolean isHeldBy(PartitionData log, Node broker) {
+  private Standing hear(DescribeQuorumResponse told, Node broker) {
+    // A broker passes the question on unchecked, so even a refusal comes from a controller.
+    if (told.data().errorCode() == Errors.CLUSTER_AUTHORIZATION_FAILED.code()) {
+      refreshDueNs = System.nanoTime() + VOTERS_REFRESH_NS;
+      return Standing.IN_TOUCH;
+    }
+    Optional<PartitionData> log =
+        told.data().topics().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .filter(ControllerCheck::isOfALeader)
+            .findAny();
+    if (log.isEmpty()) {
+      return Standing.UNKNOWN;
+    }
+    voters = log.get().currentVoters().stream().map(ReplicaState::replicaId).collect(toSet());
+    refreshDueNs = System.nanoTime() + VOTERS_REFRESH_NS;
+    return isHeldBy(log.get(), broker) ? Standing.CAUGHT_UP : Standing.UNKNOWN;
+  }
+
+  /** A controller that is cut off takes longer to resign than the others take to replace it. */
+  private static boolean isOfALeader(PartitionData log) {
+    List<Long> fetchedMs =
+        log.currentVoters().stream().map(ReplicaState::lastFetchTimestamp).toList();
+    long nowMs = fetchedMs.stream().reduce(-1L, Math::max);
     return log.errorCode() == Errors.NONE.code()
-        && Stream.concat(log.currentVoters().stream(), log.observers().stream())
-            .anyMatch(
-                each ->
-                    each.replicaId() == broker.id()
-                        && each.logEndOffset() >= log.highWatermark() - MOST_RECORDS_BEHIND);
+        && 2 * fetchedMs.stream().filter(ms -> nowMs - ms < LEASE_MS).count() > fetchedMs.size();
+  }
+
+  private static boolean isHeldBy(PartitionData log, Node broker) {
+    return Stream.concat(log.currentVoters().stream(), log.observers().stream())
+        .anyMatch(
+            each ->
+                each.replicaId() == broker.id()
+                    && each.logEndOffset() >= log.highWatermark() - MOST_RECORDS_BEHIND);
   }
 }
