@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientRequest;
@@ -117,6 +118,7 @@ public final class BrokerClient implements AutoCloseable {
   private final Map<String, Integer> connectionsMade = new HashMap<>();
   private final Set<String> topics = new LinkedHashSet<>();
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
+  private final Map<String, TopicLeaders> lastProven = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
   private final Set<Node> askedInDoubt = new HashSet<>();
   private final List<BooleanSupplier> deferred = new ArrayList<>();
@@ -236,7 +238,24 @@ public final class BrokerClient implements AutoCloseable {
     return known;
   }
 
+  /** Kafka's metadata is taught only who leads, and may have nobody else of that epoch right. */
   private Optional<Leader> lookUp(TopicPartition partition) {
+    return asTold(partition).or(() -> asProven(partition));
+  }
+
+  private Optional<Leader> asProven(TopicPartition partition) {
+    String topicId = topicId(partition.topic()).toString();
+    return Optional.ofNullable(lastProven.get(partition.topic()))
+        .filter(proven -> proven.topicId().equals(topicId))
+        .map(proven -> proven.terms().get(partition.partition()))
+        .filter(term -> metadata.lastSeenLeaderEpoch(partition).equals(Optional.of(term.epoch())))
+        .flatMap(
+            term ->
+                term.leader()
+                    .map(node -> new Leader(node, term.epoch(), term.placement().isr(), topicId)));
+  }
+
+  private Optional<Leader> asTold(TopicPartition partition) {
     return metadata
         .partitionMetadataIfCurrent(partition)
         .flatMap(
@@ -301,6 +320,7 @@ public final class BrokerClient implements AutoCloseable {
         .thenApply(
             proven -> {
               proven.teach(metadata);
+              lastProven.put(topic, proven);
               leaders.clear();
               return proven;
             });
@@ -363,6 +383,7 @@ public final class BrokerClient implements AutoCloseable {
   /**
    * Asks some other broker whether this one still leads. A {@link #refresh} may well ask the broker
    * in doubt, which never answers if it is frozen, and answers wrongly if it was deposed unawares.
+   * That one is asked too, since it may be the others that are out of date.
    */
   public void doubt(Node broker) {
     long nowMs = time.milliseconds();
@@ -370,20 +391,24 @@ public final class BrokerClient implements AutoCloseable {
       return;
     }
     doubtedMs = nowMs;
-    List<Node> others = new ArrayList<>(metadata.fetch().nodes());
-    others.removeIf(
-        other ->
-            askedInDoubt.contains(other)
-                || (other.host().equals(broker.host()) && other.port() == broker.port()));
+    Predicate<Node> isDoubted =
+        any -> any.host().equals(broker.host()) && any.port() == broker.port();
+    List<Node> others = new ArrayList<>(allBrokers());
+    others.removeIf(isDoubted.or(askedInDoubt::contains));
     if (!others.isEmpty()) {
-      Node other = others.get(ThreadLocalRandom.current().nextInt(others.size()));
-      askedInDoubt.add(other);
+      askInDoubt(others.get(ThreadLocalRandom.current().nextInt(others.size())));
+      allBrokers().stream().filter(isDoubted).forEach(this::askInDoubt);
+    }
+  }
+
+  private void askInDoubt(Node broker) {
+    if (askedInDoubt.add(broker)) {
       send(
-          other,
+          broker,
           new MetadataRequest.Builder(List.copyOf(topics), false),
           MetadataResponse.class,
           response -> {
-            askedInDoubt.remove(other);
+            askedInDoubt.remove(broker);
             response
                 .filter(news -> !news.brokers().isEmpty()) // There would be nobody left to ask.
                 .filter(this::namesANewerLeader)

@@ -199,6 +199,43 @@ class SplitBrokerTest extends ThreeStubBrokers {
     }
   }
 
+  @Test
+  void aClientLearnsANewEpochThatOnlyTheLeaderKnows() {
+    brokers.forEach(broker -> broker.belief = Belief.ledBy(1, 1, 0, 1, 2));
+    try (var client = new BrokerClient(kafka, TOPIC)) {
+      pollFor(client, () -> client.leaderOf(0));
+      brokers.get(1).belief = SECOND;
+
+      doubtUntilEpoch(client, 1, SECOND.epoch());
+    }
+  }
+
+  @Test
+  void aClientFindsASuccessorThatItLastSawOutOfSync() {
+    brokers.forEach(broker -> broker.belief = Belief.ledBy(0, 1, 0, 2));
+    try (var client = new BrokerClient(kafka, TOPIC)) {
+      pollFor(client, () -> client.leaderOf(0));
+      othersElectASuccessor();
+      var proof = client.proveLeaders(TOPIC);
+      pollFor(client, () -> Optional.ofNullable(proof.getNow(null)));
+
+      assertThat(client.leaderOf(0).map(BrokerClient.Leader::inSync))
+          .contains(List.of(brokers.get(1).node, brokers.get(2).node));
+    }
+  }
+
+  private void doubtUntilEpoch(BrokerClient client, int leader, int epoch) {
+    await()
+        .pollInSameThread()
+        .atMost(LONG)
+        .untilAsserted(
+            () -> {
+              client.doubt(brokers.get(leader).node);
+              client.poll(10);
+              assertThat(client.leaderOf(0).map(BrokerClient.Leader::epoch)).contains(epoch);
+            });
+  }
+
   private static Place locate(BrokerClient client) {
     var locator = new WindowStartLocator(client, new Fetcher(client));
     while (true) {
