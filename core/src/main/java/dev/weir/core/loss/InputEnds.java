@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** How far each partition of the input was seen to reach, and until when. Immutable. */
 public record InputEnds(String topicId, Map<Integer, End> byPartition) {
@@ -22,8 +24,29 @@ public record InputEnds(String topicId, Map<Integer, End> byPartition) {
    * @param seenMs by when it had done so
    * @param watchedMs until when it had acknowledged no more; 0 from a build that kept no watch
    * @param boot rises whenever a Kafka of one process starts; 0 for any other, or if not known
+   * @param leader its broker's id, or -1 if that is not known
    */
-  public record End(int leaderEpoch, long offset, long seenMs, long watchedMs, long boot) {
+  public record End(
+      int leaderEpoch, long offset, long seenMs, long watchedMs, long boot, int leader) {
+    /** One of a build that did not record who led. */
+    public End(int leaderEpoch, long offset, long seenMs, long watchedMs, long boot) {
+      this(leaderEpoch, offset, seenMs, watchedMs, boot, -1);
+    }
+
+    public End ledBy(int broker) {
+      return new End(leaderEpoch, offset, seenMs, watchedMs, boot, broker);
+    }
+
+    /**
+     * Whether a replica that was out of sync can have been elected by hand before the later end.
+     * Kafka allows that only once a partition has no leader, which takes an epoch with no records.
+     */
+    public boolean leavesRoomForAForcedElection(End later, IntPredicate hasRecords) {
+      boolean cameStraightBack =
+          later.leaderEpoch == leaderEpoch + 2 && leader >= 0 && later.leader == leader;
+      return !cameStraightBack
+          && !IntStream.range(leaderEpoch + 1, later.leaderEpoch).allMatch(hasRecords);
+    }
 
     /** Whether another leader gave the other end, or the same one after a restart. */
     public boolean isSucceededBy(End other) {
@@ -45,7 +68,8 @@ public record InputEnds(String topicId, Map<Integer, End> byPartition) {
               offset,
               Math.min(seenMs, other.seenMs),
               Math.max(watchedMs, other.watchedMs),
-              Math.max(boot, other.boot));
+              Math.max(boot, other.boot),
+              Math.max(leader, other.leader));
     }
   }
 
@@ -107,6 +131,7 @@ public record InputEnds(String topicId, Map<Integer, End> byPartition) {
         });
     // Older builds stop reading before these.
     byPartition.values().forEach(end -> out.number(end.watchedMs).number(end.boot));
+    byPartition.values().forEach(end -> out.number(end.leader + 1L));
     return out.seal();
   }
 
@@ -123,6 +148,9 @@ public record InputEnds(String topicId, Map<Integer, End> byPartition) {
     if (in.remaining() > Integer.BYTES) {
       ends.replaceAll(
           (p, end) -> new End(end.leaderEpoch, end.offset, end.seenMs, in.number(), in.number()));
+    }
+    if (in.remaining() > Integer.BYTES) {
+      ends.replaceAll((p, end) -> end.ledBy((int) (in.number() - 1)));
     }
     return new InputEnds(topicId, ends);
   }

@@ -43,4 +43,20 @@ class InputEndsTest {
   private static InputEnds of(End end) {
     return new InputEnds("id", Map.of(0, end));
   }
+
+  @Test
+  void onlyAnEpochWithNoRecordsBetweenTwoLeadersLeavesRoomForAForcedElection() {
+    var saved = new InputEnds("id", Map.of(0, endIn(3).ledBy(0)));
+    End old = InputEnds.parse(saved.toBytes()).orElseThrow().byPartition().get(0);
+
+    assertThat(old.leavesRoomForAForcedElection(endIn(4).ledBy(1), epoch -> false)).isFalse();
+    assertThat(old.leavesRoomForAForcedElection(endIn(5).ledBy(0), epoch -> false)).isFalse();
+    assertThat(old.leavesRoomForAForcedElection(endIn(5).ledBy(1), epoch -> epoch == 4)).isFalse();
+    assertThat(old.leavesRoomForAForcedElection(endIn(5).ledBy(1), epoch -> epoch != 4)).isTrue();
+    assertThat(old.leavesRoomForAForcedElection(endIn(6).ledBy(0), epoch -> epoch != 4)).isTrue();
+  }
+
+  private static End endIn(int epoch) {
+    return new End(epoch, 10, 1000, 1000, 0);
+  }
 }

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Questions to the input's leaders. Each waits a little, and leaves out the partitions that have
@@ -94,6 +95,22 @@ final class InputLeaders {
         (leader, questions, handler) -> offsets.epochEnds(leader, questions, any -> epoch, handler);
     return Optional.ofNullable(ask(List.of(partition), this::question, request).get(partition))
         .filter(end -> end != InputLog.FOLLOWER);
+  }
+
+  /** It is false too if there is no answer. */
+  boolean hasRecordsOf(int partition, int epoch) {
+    return endOfEpoch(partition, epoch - 1)
+        .flatMap(start -> endOfEpoch(partition, epoch).filter(end -> end > start))
+        .isPresent();
+  }
+
+  int replicasOf(int partition) {
+    TopicPartition named = brokers.partitions().at(partition);
+    return brokers.partitionsOf(named.topic()).stream()
+        .filter(each -> each.partition() == named.partition())
+        .mapToInt(each -> each.replicas().length)
+        .findAny()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /** Empty if there is no such record, or no broker stamped it. */

@@ -199,7 +199,9 @@ final class InputLossDetector implements AutoCloseable {
       offsets.forEach(
           (p, offset) ->
               ends.put(
-                  p, new End(leaders.get(p).epoch(), offset, seenMs, askedMs, boot.getAsLong())));
+                  p,
+                  new End(leaders.get(p).epoch(), offset, seenMs, askedMs, boot.getAsLong())
+                      .ledBy(leaders.get(p).node().id())));
     }
     return ends;
   }
@@ -269,7 +271,16 @@ final class InputLossDetector implements AutoCloseable {
         found.end().seenMs(),
         settings.allowsUnclean(),
         settings.isFlushed(),
-        witness);
+        mayHaveBeenForced(partition, old, found.end())
+            ? new Witness(witness.wasAwake(), false, false)
+            : witness);
+  }
+
+  /** Such an election loses events though no broker restarts, unless each replica had every one. */
+  private boolean mayHaveBeenForced(int partition, End old, End now) {
+    return !sawWhoWasInSync(old)
+        && input.replicasOf(partition) > durability.get().fewestCopies()
+        && old.leavesRoomForAForcedElection(now, epoch -> input.hasRecordsOf(partition, epoch));
   }
 
   /**

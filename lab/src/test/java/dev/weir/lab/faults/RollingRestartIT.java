@@ -2,18 +2,24 @@ package dev.weir.lab.faults;
 
 import static dev.weir.lab.faults.WatchedJob.PATIENCE;
 import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.core.loss.InputGaps;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ElectLeadersOptions;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -90,6 +96,47 @@ class RollingRestartIT {
     }
   }
 
+  @Test
+  void itIsIfAnElectionWasForcedUnseenThoughNoneRestarted(@TempDir Path folder) throws Exception {
+    var first = new TopicPartition(WatchedJob.INPUT, 0);
+    try (var job = new WatchedJob(folder, 3, false)) {
+      List<FaultableHost> brokers = job.cluster.brokers();
+      set(job, "min.insync.replicas", "1");
+      try (TopicAdmin admin = new TopicAdmin(job.cluster.kafka())) {
+        admin.reassign(Map.of(first, List.of(0, 1)));
+      }
+      job.startNode();
+      job.awaitMarks();
+      job.node.kill();
+
+      brokers.get(1).pause();
+      await().atMost(PATIENCE).ignoreExceptions().until(() -> firstInSync(job).equals(Set.of(0)));
+      long aloneMs = System.currentTimeMillis();
+      brokers.get(0).pause();
+      brokers.get(1).resume();
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                try (Admin admin = job.cluster.kafka().admin()) {
+                  var soon = new ElectLeadersOptions().timeoutMs(2000);
+                  admin.electLeaders(ElectionType.UNCLEAN, Set.of(first), soon).partitions().get();
+                }
+                return firstInSync(job).equals(Set.of(1));
+              });
+      brokers.get(0).resume();
+      awaitAllInSync(job);
+
+      assertThat(job.gaps().isInDoubt(aloneMs, aloneMs + 1)).isTrue();
+    }
+  }
+
+  private static Set<Integer> firstInSync(WatchedJob job) {
+    var leaders = TopicLeadersProbe.await(job.cluster.kafka(), WatchedJob.INPUT);
+    return leaders.terms().get(0).placement().isr().stream().map(Node::id).collect(toSet());
+  }
+
   private static void set(WatchedJob job, String setting, String value) {
     try (TopicAdmin admin = new TopicAdmin(job.cluster.kafka())) {
       admin.set(WatchedJob.INPUT, Map.of(setting, value));
@@ -104,6 +151,10 @@ class RollingRestartIT {
 
   private static void rejoin(WatchedJob job, FaultableHost broker) {
     broker.start();
+    awaitAllInSync(job);
+  }
+
+  private static void awaitAllInSync(WatchedJob job) {
     try (Admin admin = job.cluster.kafka().admin()) {
       await()
           .atMost(PATIENCE)
