@@ -94,8 +94,6 @@ class RestoreIT {
       long lostMs = job.send();
       job.awaitWatchPast(lostMs + 3 * WINDOW_MS);
       job.broker.kill();
-      // A partial that was on its way is still delivered, and shows a loss in the window after it.
-      long downMs = WatchedJob.windowOf(System.currentTimeMillis()) + 2 * WINDOW_MS;
       job.broker.restoreDisk();
       job.cluster.startBrokers();
       await().atMost(PATIENCE).until(() -> !job.node.isAlive());
@@ -107,7 +105,7 @@ class RestoreIT {
 
       WatchedJob.acceptAll(job.cluster.kafka());
 
-      assertThat(job.bill(downMs, laterMs + WINDOW_MS)).isEqualTo(1);
+      assertThat(job.bill(lostMs + 2 * WINDOW_MS, laterMs + WINDOW_MS)).isEqualTo(1);
     }
   }
 
