@@ -16,6 +16,6 @@ nor after a claim that lands on an offset that it has read before, until one is 
 
 **Cost.** While the input-ends topic has no leader, a real loss can hold partials and results up for that long, and a reader whose commits had paused makes none.
 
-**What is left.** A partial that was on its way as Kafka stopped is still delivered, and can cost the next window its bill.
+**What was left.** [A partial that was on its way](bug-partial-outlives-restore.md) as Kafka stopped was still delivered.
 
 **Test.** `RestoreIT.theOutageOfANodeThatRanThroughItIsBilledOnceAccepted`.

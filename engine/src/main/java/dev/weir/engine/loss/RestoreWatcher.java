@@ -1,5 +1,7 @@
 package dev.weir.engine.loss;
 
+import dev.weir.kafka.connect.KafkaSilence;
+
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
@@ -92,6 +94,18 @@ public final class RestoreWatcher implements WorkerThread.Task {
     long nowNs = System.nanoTime();
     return isSuspected()
         || (nowNs - answeredNs > RECENT_NS && nowNs - checkedNs > RECENT_NS && !isRefused);
+  }
+
+  /**
+   * Whether a new connection may carry what this node has read. Kafka cannot have been restored
+   * unless it was silent. For any thread.
+   */
+  public boolean mayReconnect() {
+    long silentUntilNs = KafkaSilence.untilNs();
+    return !isRestored
+        && ( hasCheckedSince(silentUntilNs)
+            || isRefused
+            || System.nanoTime() - silentUntilNs > LONGEST_DOUBT_NS);
   }
 
   /** Whether a restore has been found, or a loss has been seen that one might explain. */

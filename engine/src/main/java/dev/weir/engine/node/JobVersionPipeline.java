@@ -1,5 +1,7 @@
 package dev.weir.engine.node;
 
+import dev.weir.kafka.connect.StockClients;
+
 import dev.weir.core.job.Encoding;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.JobManifest;
@@ -51,6 +53,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);
     var restores = new RestoreWatcher(context);
+StockClients.admitConnections(bulk, restores::mayReconnect);
     closers.push(context.start("restores", restores)::abandon);
     replicas = new MergerReplicas(context, restores);
     readerThreads =

@@ -1,5 +1,7 @@
 package dev.weir.kafka.connect;
 
+import java.util.function.BooleanSupplier;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
@@ -58,8 +60,9 @@ public final class PatientSelector implements Selectable {
     long beganMs;
     boolean isEstablished;
     boolean isAnnounced;
-    boolean hasAnswered;
-    int owedAnswers;
+    boolean isAdmitted;
+boolean hasAnswered;
+int owedAnswers;
 
     /** Those of the owed answers that are to requests of an attempt that was given up. */
     int unwantedAnswers;
@@ -88,6 +91,9 @@ public final class PatientSelector implements Selectable {
 
   /** Where it goes when its client closes it; null if it is then really closed. */
   private SpareConnections home;
+
+private volatile BooleanSupplier admission = () -> true;
+private boolean isHoldingBack;
 
   public PatientSelector(Selector sockets, Time time) {
     this(sockets, time, null);
@@ -206,6 +212,11 @@ public final class PatientSelector implements Selectable {
     home.keep(this);
   }
 
+  /** See {@link StockClients#admitConnections}. For any thread. */
+  void admitWhen(BooleanSupplier condition) {
+    admission = condition;
+  }
+
   void returnsTo(SpareConnections spares) {
     home = spares;
   }
@@ -240,7 +251,8 @@ public final class PatientSelector implements Selectable {
     received.clear();
     connected.clear();
     disconnected.clear();
-    long waitMs = timeoutMs;
+    long waitMs = isHoldingBack ? Math.min(timeoutMs, TURN_CHECK_MS) : timeoutMs;
+isHoldingBack = false;
     for (Link link : List.copyOf(unsettled)) {
       waitMs = Math.min(waitMs, advance(link));
     }
@@ -306,6 +318,7 @@ public final class PatientSelector implements Selectable {
   }
 
   private void hear(Link link, NetworkReceive answer) {
+KafkaSilence.noteAnswer();
     if (!link.hasAnswered) {
       link.hasAnswered = true;
       link.handshakes.done(link, link.beganMs, time.hiResClockMs());
@@ -336,7 +349,12 @@ public final class PatientSelector implements Selectable {
     return link != null
         && link.isAnnounced
         && link.unwantedAnswers == 0
-        && sockets.isChannelReady(link.channel);
+        && sockets.isChannelReady(link.channel) && admit(link); }
+
+  private boolean admit(Link link) {
+    link.isAdmitted = link.isAdmitted || admission.getAsBoolean();
+    isHoldingBack |= !link.isAdmitted;
+    return link.isAdmitted;
   }
 
   @Override

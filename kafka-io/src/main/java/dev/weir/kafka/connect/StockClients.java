@@ -1,5 +1,7 @@
 package dev.weir.kafka.connect;
 
+import java.util.function.BooleanSupplier;
+
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -66,6 +68,15 @@ public final class StockClients {
     }
     try {
       return ((Metadata) partOf(producer, "metadata")).fetch().partitionsForTopic(topic);
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** Has a producer send nothing on a new connection, not even a retry, until a condition holds. */
+  public static void admitConnections(Producer<?, ?> producer, BooleanSupplier condition) {
+    try {
+      ((PatientSelector) partOf(producer, "sender", "client", "selector")).admitWhen(condition);
     } catch (ReflectiveOperationException e) {
       throw wrongVersion(e);
     }
