@@ -1,7 +1,5 @@
 package dev.weir.engine.loss;
 
-import dev.weir.kafka.connect.KafkaSilence;
-
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
@@ -9,6 +7,7 @@ import dev.weir.core.loss.InputDoubt;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ProvenEnd;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.connect.KafkaSilence;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -103,7 +102,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   public boolean mayReconnect() {
     long silentUntilNs = KafkaSilence.untilNs();
     return !isRestored
-        && ( hasCheckedSince(silentUntilNs)
+        && (hasCheckedSince(silentUntilNs)
             || isRefused
             || System.nanoTime() - silentUntilNs > LONGEST_DOUBT_NS);
   }

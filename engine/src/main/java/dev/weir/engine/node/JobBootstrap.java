@@ -264,10 +264,10 @@ final class JobBootstrap {
   /** The topics that are needed to agree a manifest. */
   void createFirstTopics() {
     // A new cluster makes its coordinators when first asked for one, which takes seconds.
-    admin.describeConsumerGroups(List.of(topics.group()));
-    admin.describeTransactions(List.of(topics.transactionalId(0)));
     persist(
         () -> {
+          admin.describeConsumerGroups(List.of(topics.group()));
+          admin.describeTransactions(List.of(topics.transactionalId(0)));
           ownTopics.ensure(topics, TopicSpec.unsharded(topics, byArrival));
           return topics;
         });

@@ -1,7 +1,5 @@
 package dev.weir.engine.node;
 
-import dev.weir.kafka.connect.StockClients;
-
 import dev.weir.core.job.Encoding;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.JobManifest;
@@ -18,6 +16,7 @@ import dev.weir.engine.rescue.RescuePlanFollower;
 import dev.weir.engine.rescue.RescuePlannerTask;
 import dev.weir.engine.warm.JitWarmUp;
 import dev.weir.engine.warm.VectorWarmUp;
+import dev.weir.kafka.connect.StockClients;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.clients.producer.Producer;
@@ -53,7 +52,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);
     var restores = new RestoreWatcher(context);
-StockClients.admitConnections(bulk, restores::mayReconnect);
+    StockClients.admitConnections(bulk, restores::mayReconnect);
     closers.push(context.start("restores", restores)::abandon);
     replicas = new MergerReplicas(context, restores);
     readerThreads =

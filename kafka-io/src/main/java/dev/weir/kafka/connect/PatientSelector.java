@@ -1,7 +1,5 @@
 package dev.weir.kafka.connect;
 
-import java.util.function.BooleanSupplier;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.network.ChannelState;
@@ -61,8 +60,8 @@ public final class PatientSelector implements Selectable {
     boolean isEstablished;
     boolean isAnnounced;
     boolean isAdmitted;
-boolean hasAnswered;
-int owedAnswers;
+    boolean hasAnswered;
+    int owedAnswers;
 
     /** Those of the owed answers that are to requests of an attempt that was given up. */
     int unwantedAnswers;
@@ -92,8 +91,8 @@ int owedAnswers;
   /** Where it goes when its client closes it; null if it is then really closed. */
   private SpareConnections home;
 
-private volatile BooleanSupplier admission = () -> true;
-private boolean isHoldingBack;
+  private volatile BooleanSupplier admission = () -> true;
+  private boolean isHoldingBack;
 
   public PatientSelector(Selector sockets, Time time) {
     this(sockets, time, null);
@@ -252,7 +251,7 @@ private boolean isHoldingBack;
     connected.clear();
     disconnected.clear();
     long waitMs = isHoldingBack ? Math.min(timeoutMs, TURN_CHECK_MS) : timeoutMs;
-isHoldingBack = false;
+    isHoldingBack = false;
     for (Link link : List.copyOf(unsettled)) {
       waitMs = Math.min(waitMs, advance(link));
     }
@@ -318,7 +317,7 @@ isHoldingBack = false;
   }
 
   private void hear(Link link, NetworkReceive answer) {
-KafkaSilence.noteAnswer();
+    KafkaSilence.noteAnswer();
     if (!link.hasAnswered) {
       link.hasAnswered = true;
       link.handshakes.done(link, link.beganMs, time.hiResClockMs());
@@ -349,7 +348,9 @@ KafkaSilence.noteAnswer();
     return link != null
         && link.isAnnounced
         && link.unwantedAnswers == 0
-        && sockets.isChannelReady(link.channel) && admit(link); }
+        && sockets.isChannelReady(link.channel)
+        && admit(link);
+  }
 
   private boolean admit(Link link) {
     link.isAdmitted = link.isAdmitted || admission.getAsBoolean();

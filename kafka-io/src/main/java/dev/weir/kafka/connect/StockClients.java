@@ -1,15 +1,16 @@
 package dev.weir.kafka.connect;
 
-import java.util.function.BooleanSupplier;
-
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.KafkaAdminClient;
 import org.apache.kafka.clients.admin.ListTopicsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,7 +24,9 @@ import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Time;
 
 /**
@@ -104,9 +107,53 @@ public final class StockClients {
 
   /** Whether an admin client has been told of a cluster of more than one broker. */
   public static boolean knowsSeveralBrokers(Admin admin) {
+    return brokersKnownTo(admin) > 1;
+  }
+
+  public static boolean knowsAnyBroker(Admin admin) {
+    return brokersKnownTo(admin) > 0;
+  }
+
+  private static int brokersKnownTo(Admin admin) {
     try {
       var cluster = (Cluster) partOf(admin, "metadataManager", "cluster");
-      return !cluster.isBootstrapConfigured() && cluster.nodes().size() > 1;
+      return cluster.isBootstrapConfigured() ? 0 : cluster.nodes().size();
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** Has an admin client forget every broker but these, until one of them names it again. */
+  public static void confine(Admin admin, Set<Node> live) {
+    try {
+      Object metadata = partOf(admin, "metadataManager");
+      var known = (Cluster) partOf(metadata, "cluster");
+      if (!live.containsAll(known.nodes())) {
+        Node controller =
+            live.stream()
+                .filter(any -> any.equals(known.controller()))
+                .findAny()
+                .orElse(live.iterator().next());
+        String id = known.clusterResource().clusterId();
+        field(metadata.getClass(), "cluster")
+            .set(metadata, new Cluster(id, live, List.of(), Set.of(), Set.of(), controller));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** A broker's account of some settings, as an admin client gives it. It throws their error. */
+  public static Config settingsIn(Admin admin, DescribeConfigsResult told) {
+    if (told.errorCode() != Errors.NONE.code()) {
+      throw Errors.forCode(told.errorCode()).exception(told.errorMessage());
+    }
+    try {
+      var method =
+          KafkaAdminClient.class.getDeclaredMethod(
+              "describeConfigResult", DescribeConfigsResult.class);
+      method.setAccessible(true);
+      return (Config) method.invoke(admin, told);
     } catch (ReflectiveOperationException e) {
       throw wrongVersion(e);
     }

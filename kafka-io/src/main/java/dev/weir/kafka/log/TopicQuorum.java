@@ -3,20 +3,32 @@ package dev.weir.kafka.log;
 import dev.weir.kafka.log.BrokerQuorum.Heard;
 import dev.weir.kafka.log.BrokerQuorum.Testimony;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -55,7 +67,60 @@ public final class TopicQuorum {
     return BrokerQuorum.<Node, Node>ask(
         brokers,
         broker -> findCoordinator(brokers, broker, group),
-        heard -> heard.accounts().filter(named -> heard.mostSay(named::equals)).findAny());
+        heard -> agreedOn(heard, named -> named));
+  }
+
+  /** The brokers that Kafka has not dropped. Any other has been deposed from all that it led. */
+  public static CompletableFuture<Set<Node>> liveBrokers(BrokerClient brokers) {
+    return BrokerQuorum.<Set<Node>, Set<Node>>ask(
+        brokers,
+        broker ->
+            describe(brokers, broker, ofNoTopic(), told -> Optional.of(Set.copyOf(told.brokers()))),
+        heard -> agreedOn(heard, live -> live));
+  }
+
+  /** Some topics' settings, or their errors. Brokers need not agree on their own defaults. */
+  public static CompletableFuture<List<DescribeConfigsResult>> settingsOf(
+      BrokerClient brokers, List<String> topics) {
+    var question = new DescribeConfigsRequestData();
+    for (String topic : topics) {
+      var resource = new DescribeConfigsResource().setResourceType(ConfigResource.Type.TOPIC.id());
+      question.resources().add(resource.setResourceName(topic).setConfigurationKeys(null));
+    }
+    return BrokerQuorum.<List<DescribeConfigsResult>, List<DescribeConfigsResult>>ask(
+        brokers,
+        broker ->
+            put(
+                brokers,
+                broker,
+                new DescribeConfigsRequest.Builder(question),
+                DescribeConfigsResponse.class,
+                (settings, cluster) -> Optional.of(settings.data().results())),
+        heard -> agreedOn(heard, TopicQuorum::ownSettingsIn));
+  }
+
+  private static Set<List<?>> ownSettingsIn(List<DescribeConfigsResult> topics) {
+    Set<List<?>> facts = new HashSet<>();
+    for (var topic : topics) {
+      facts.add(List.of(topic.resourceName(), topic.errorCode()));
+      topic.configs().stream()
+          .filter(each -> each.configSource() == ConfigSource.TOPIC_CONFIG.id())
+          .forEach(
+              each -> facts.add(Arrays.asList(topic.resourceName(), each.name(), each.value())));
+    }
+    return facts;
+  }
+
+  /** An account with whose gist the majority agrees. */
+  private static <A> Optional<A> agreedOn(Heard<A> heard, Function<A, ?> gist) {
+    return heard
+        .accounts()
+        .filter(account -> heard.mostSay(other -> gist.apply(other).equals(gist.apply(account))))
+        .findAny();
+  }
+
+  private static MetadataRequest.Builder ofNoTopic() {
+    return new MetadataRequest.Builder(List.of(), false);
   }
 
   private static <A> CompletableFuture<Optional<Testimony<A>>> describe(
@@ -120,26 +185,34 @@ public final class TopicQuorum {
     return isSettled ? Optional.of(topics.values()) : Optional.empty();
   }
 
-  /**
-   * A broker answers in order, so it has named the coordinator by the time it lists the brokers.
-   */
   private static CompletableFuture<Optional<Testimony<Node>>> findCoordinator(
       BrokerClient brokers, Node broker, String group) {
     var question = new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group));
-    List<Integer> named = new ArrayList<>();
-    brokers.send(
+    return put(
+        brokers,
         broker,
         new FindCoordinatorRequest.Builder(question),
         FindCoordinatorResponse.class,
-        answer ->
-            answer.stream()
-                .flatMap(told -> told.coordinators().stream())
-                .filter(told -> told.errorCode() == 0)
-                .forEach(told -> named.add(told.nodeId())));
+        (found, cluster) ->
+            found.coordinators().stream()
+                .filter(named -> named.errorCode() == 0)
+                .findAny()
+                .map(named -> cluster.brokersById().get(named.nodeId())));
+  }
+
+  /** Any other request. A broker answers in order, so it has by the time it lists the brokers. */
+  private static <R extends AbstractResponse, A> CompletableFuture<Optional<Testimony<A>>> put(
+      BrokerClient brokers,
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      Class<R> type,
+      BiFunction<R, MetadataResponse, Optional<A>> reading) {
+    List<R> answers = new ArrayList<>();
+    brokers.send(broker, request, type, answer -> answer.ifPresent(answers::add));
     return describe(
         brokers,
         broker,
-        new MetadataRequest.Builder(List.of(), false),
-        told -> named.stream().findAny().map(told.brokersById()::get));
+        ofNoTopic(),
+        cluster -> answers.stream().findAny().flatMap(answer -> reading.apply(answer, cluster)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.kafka.probe;
 
 import dev.weir.kafka.DaemonThreads;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.SharedClients;
 import dev.weir.kafka.connect.StockClients;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -26,6 +28,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.AbstractOptions;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsResult;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -39,13 +45,16 @@ import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
 
 /**
- * An admin client whose topics, partitions, leaders and offsets are those of a {@link TopicQuorum}.
- * Kafka's own asks any one broker, and keeps a leader for as long as that gives no error. It is
- * believed only where there is no other broker to ask, and still does all else.
+ * An admin client whose topics, settings, partitions, leaders and offsets are those of a {@link
+ * TopicQuorum}. Kafka's own asks any one broker, and keeps a leader for as long as that gives no
+ * error. It is believed only where there is no other broker to ask. It still does all else. Before
+ * a question about groups or transactions it must forget any broker that Kafka has dropped, so such
+ * a call may wait, or throw a {@link TimeoutException}.
  */
 public final class ProvenAdmin implements InvocationHandler {
   private static final SharedClients.Kind<Admin> SHARED =
@@ -55,6 +64,9 @@ public final class ProvenAdmin implements InvocationHandler {
   private static final Executor ANSWERS =
       Executors.newSingleThreadExecutor(new DaemonThreads("weir-admin-answers"));
 
+  /** Kafka takes longer to drop a broker that is cut off. */
+  private static final long LIVE_NS = Duration.ofMillis(500).toNanos();
+
   private final KafkaSettings kafka;
   private final Admin stock;
 
@@ -62,6 +74,9 @@ public final class ProvenAdmin implements InvocationHandler {
   private TopicLeadersProbe quorum;
 
   private boolean isClosed;
+  private CompletableFuture<Void> confinement = new CompletableFuture<>();
+  private Duration confinementTime = Duration.ZERO;
+  private long confinedNs = System.nanoTime() - LIVE_NS;
 
   private ProvenAdmin(KafkaSettings kafka, Admin stock) {
     this.kafka = kafka;
@@ -110,11 +125,77 @@ public final class ProvenAdmin implements InvocationHandler {
         case "listOffsets" ->
             listOffsets(
                 (Map<TopicPartition, OffsetSpec>) arguments[0], (ListOffsetsOptions) arguments[1]);
+        case "describeConfigs" ->
+            describeConfigs(
+                (Collection<ConfigResource>) arguments[0], (DescribeConfigsOptions) arguments[1]);
+        case "listConsumerGroupOffsets",
+            "describeConsumerGroups",
+            "describeTransactions",
+            "describeProducers",
+            "fenceProducers" -> {
+          awaitConfinement(patienceOf((AbstractOptions<?>) arguments[1]));
+          yield method.invoke(stock, arguments);
+        }
         default -> method.invoke(stock, arguments);
       };
     } catch (InvocationTargetException e) {
       throw e.getCause();
     }
+  }
+
+  /** A dropped broker names itself as the coordinator of its old groups and transactions. */
+  private void awaitConfinement(Duration patience) {
+    if (!StockClients.knowsAnyBroker(stock)) {
+      var soon = new DescribeClusterOptions().timeoutMs((int) patience.toMillis());
+      KafkaFutures.await(stock.describeCluster(soon).nodes());
+    }
+    if (hasOthersToAsk()) {
+      KafkaFutures.await(confineToLiveBrokers(patience));
+    }
+  }
+
+  /**
+   * Callers in quick succession share one proof, unless it is not yet had and they are in haste.
+   */
+  private synchronized CompletableFuture<Void> confineToLiveBrokers(Duration patience) {
+    if (System.nanoTime() - confinedNs >= LIVE_NS
+        || confinement.isCompletedExceptionally()
+        || (!confinement.isDone() && patience.compareTo(confinementTime) < 0)) {
+      confinedNs = System.nanoTime();
+      confinementTime = patience;
+      confinement =
+          quorum.liveBrokers(patience).thenAccept(live -> StockClients.confine(stock, live));
+    }
+    return confinement;
+  }
+
+  /** A broker's own settings are its to tell. */
+  private DescribeConfigsResult describeConfigs(
+      Collection<ConfigResource> asked, DescribeConfigsOptions options) {
+    Set<ConfigResource> topics = Set.copyOf(asked);
+    if (topics.stream().anyMatch(each -> each.type() != ConfigResource.Type.TOPIC)) {
+      return stock.describeConfigs(asked, options);
+    }
+    return new DescribeConfigsResult(
+        answer(
+            () -> stock.describeConfigs(topics, options).values(),
+            () -> askSettings(topics, options))) {};
+  }
+
+  private Map<ConfigResource, CompletableFuture<Config>> askSettings(
+      Set<ConfigResource> topics, DescribeConfigsOptions options) {
+    var told =
+        quorum()
+            .settingsOf(topics.stream().map(ConfigResource::name).toList(), patienceOf(options))
+            .thenApply(
+                all ->
+                    all.stream().collect(Collectors.toMap(its -> its.resourceName(), its -> its)));
+    return topics.stream()
+        .collect(
+            Collectors.toMap(
+                topic -> topic,
+                topic ->
+                    told.thenApply(all -> StockClients.settingsIn(stock, all.get(topic.name())))));
   }
 
   private ListTopicsResult listTopics(ListTopicsOptions options) {
@@ -191,6 +272,8 @@ public final class ProvenAdmin implements InvocationHandler {
       Supplier<Map<K, KafkaFuture<V>>> ofOne, Supplier<Map<K, CompletableFuture<V>>> ofMost) {
     Map<K, KafkaFuture<V>> answers = new HashMap<>();
     if (hasOthersToAsk()) {
+      // A request to create or change a topic may follow, which a dropped broker would only hold.
+      var unused = confineToLiveBrokers(TopicLeadersProbe.USUAL_PATIENCE);
       ofMost.get().forEach((key, proven) -> answers.put(key, asKafkas(proven)));
       return answers;
     }

@@ -7,6 +7,8 @@ import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.log.TopicQuorum;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -14,6 +16,7 @@ import java.util.function.Function;
 import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 
 /** Asks a {@link TopicQuorum} for a topic's partitions and leaders. For any thread. */
 public final class TopicLeadersProbe implements AutoCloseable {
@@ -59,6 +62,20 @@ public final class TopicLeadersProbe implements AutoCloseable {
   CompletableFuture<Node> coordinatorOf(String group, Duration patience) {
     return persist(
         brokers -> TopicQuorum.coordinatorOf(brokers, group), patience, "who coordinates " + group);
+  }
+
+  /** The same for the brokers that Kafka has not dropped. */
+  CompletableFuture<Set<Node>> liveBrokers(Duration patience) {
+    return persist(TopicQuorum::liveBrokers, patience, "which of them are up to date");
+  }
+
+  /** The same for some topics' settings. */
+  CompletableFuture<List<DescribeConfigsResult>> settingsOf(
+      List<String> topics, Duration patience) {
+    return persist(
+        brokers -> TopicQuorum.settingsOf(brokers, topics),
+        patience,
+        "of the settings of " + topics);
   }
 
   private <T> CompletableFuture<T> persist(

@@ -14,6 +14,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
 import org.apache.kafka.common.message.DescribeQuorumResponseData;
 import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
@@ -32,6 +37,8 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
@@ -39,6 +46,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetFo
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -106,6 +114,8 @@ abstract class ThreeStubBrokers {
     final AtomicInteger descriptions = new AtomicInteger();
     final AtomicInteger commits = new AtomicInteger();
     volatile boolean isCaughtUp;
+    volatile boolean hasDroppedFirst;
+    volatile String cleanupPolicy = "delete";
     volatile Errors controllersError = Errors.NONE;
     volatile long controllerAloneMs;
     volatile Belief belief = FIRST;
@@ -141,6 +151,15 @@ abstract class ThreeStubBrokers {
       if (request instanceof DescribeQuorumRequestData) {
         return controllers();
       }
+      if (request instanceof DescribeClusterRequestData) {
+        return new DescribeClusterResponseData();
+      }
+      if (request instanceof DescribeConfigsRequestData) {
+        return settings();
+      }
+      if (request instanceof OffsetFetchRequestData asked) {
+        return groupOffsets(asked.groups().get(0).groupId());
+      }
       if (request instanceof OffsetCommitRequestData) {
         commits.incrementAndGet();
         return new OffsetCommitResponseData();
@@ -168,6 +187,35 @@ abstract class ThreeStubBrokers {
       return new DescribeQuorumResponseData()
           .setTopics(
               List.of(new DescribeQuorumResponseData.TopicData().setPartitions(List.of(log))));
+    }
+
+    private ApiMessage settings() {
+      var policy =
+          new DescribeConfigsResponseData.DescribeConfigsResourceResult()
+              .setName("cleanup.policy")
+              .setValue(cleanupPolicy)
+              .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id());
+      var topic =
+          new DescribeConfigsResponseData.DescribeConfigsResult()
+              .setResourceType(ConfigResource.Type.TOPIC.id())
+              .setResourceName(TOPIC)
+              .setConfigs(List.of(policy));
+      return new DescribeConfigsResponseData().setResults(List.of(topic));
+    }
+
+    /** The group has read all that this broker has. */
+    private ApiMessage groupOffsets(String name) {
+      var read =
+          new OffsetFetchResponseData.OffsetFetchResponsePartitions().setCommittedOffset(watermark);
+      var topic =
+          new OffsetFetchResponseData.OffsetFetchResponseTopics()
+              .setName(TOPIC)
+              .setPartitions(List.of(read));
+      var group =
+          new OffsetFetchResponseData.OffsetFetchResponseGroup()
+              .setGroupId(name)
+              .setTopics(List.of(topic));
+      return new OffsetFetchResponseData().setGroups(List.of(group));
     }
 
     private short errorIn(int epoch) {
@@ -204,7 +252,7 @@ abstract class ThreeStubBrokers {
       descriptions.incrementAndGet();
       Belief now = belief;
       var data = new MetadataResponseData().setClusterId("c");
-      for (Broker each : brokers) {
+      for (Broker each : brokers.stream().skip(hasDroppedFirst ? 1 : 0).toList()) {
         var told = new MetadataResponseBroker().setNodeId(each.node.id());
         data.brokers().add(told.setHost(each.node.host()).setPort(each.node.port()));
       }
