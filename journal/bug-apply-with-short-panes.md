@@ -1,7 +1,15 @@
-# weir apply may not finish under faults with very short panes (APPLY-1)
+# weir apply did not finish under faults with very short panes (APPLY-1)
 
-Seen in an independent check of a record of clients' requests. It is open, and was not repeated.
+Seen in an independent check of a record of clients' requests.
 
 **How it showed.** Six overlapping commands each ran past 100 s, under faults, with panes of 2 s on crowded cores. On a quiet cluster one took 7 to 15 s.
 
-**Likely cause.** `JobVersionSealer` succeeds only if no merger publishes between its reading of the ledgers and its fence.
+| Cause | Fix |
+|---|---|
+| The seal held only if no merger had published since the ledgers were read, which can take longer than a pane | `JobVersionSealer` first writes a barrier, behind which mergers wait, and reads on to that |
+| Rivals fence each other, and all tried again within one pane | Each waits a random time, which doubles up to 16 s |
+| In a split, the producer could start from the deposed broker, and wait there until its transaction timed out | It starts from the job topic's proven leader. An export does likewise |
+
+**Cost.** A change fences the publishers twice, and writes one more claim to each ledger.
+
+**Test.** `SlowChangerIT` shows the first cause. The second was found by reading, and the third in stack traces from `lab/promises/check split-arrival`. Neither has a test of its own.

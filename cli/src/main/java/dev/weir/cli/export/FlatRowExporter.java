@@ -73,6 +73,7 @@ public final class FlatRowExporter implements AutoCloseable {
     this.rows = rows;
     this.into = into;
     writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+    writer.prepareAtLeadersOf(into);
     writer.claim();
     var consumer =
         kafka.consumer(

@@ -13,40 +13,68 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.IsolationLevel;
 
 /**
  * Ends a version of a job, by writing into each shard's ledger that every window from a boundary on
  * is settled. A merger never publishes a window that its ledger has, so one that knows nothing of
  * the change cannot pass the boundary either.
  *
- * <p>The write is a compare-and-set on the ledger's offsets. It reads each ledger, fences its
- * publisher, and then writes. If that record follows directly on what was read, no earlier
- * publisher has committed anything since, or ever will. A later one must first read the ledger up
- * to its own claim, which it cannot do until the seal is committed or aborted.
+ * <p>A publisher must read the ledger up to its own claim, which it cannot do past an open
+ * transaction. So the sealer fences the publishers and writes a <i>barrier</i>, behind which their
+ * next claims wait however slow it is. It then reads on to the barrier, writes the seal, and fences
+ * again. If no state lies between the barrier and its last record, only a publisher that has read
+ * the seal can commit any more.
  */
 public final class JobVersionSealer {
 
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  /** A shard's ledger, and the offset that the next record will have unless another comes first. */
-  private record Reading(PublicationLedger ledger, long nextOffset) {}
+  /** A shard's ledger, as far as it has been read. */
+  private final class Reading {
+    final int shard;
+    final Ledger<PublicationLedger> ledger;
+    PublicationLedger last;
+    long nextOffset;
+
+    Reading(int shard) {
+      this.shard = shard;
+      ledger = ShardLedgers.of(topics, version, shard);
+    }
+
+    void readOn(TopicReader reader, long end) {
+      reader.readRange(
+          ledger.partition(),
+          nextOffset,
+          end,
+          ledger.sink(any -> {}, any -> {}, any -> {}, any -> {}));
+      nextOffset = end;
+      last = ledger.last().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
+      if (ledger.isInDoubt()) {
+        last =
+            new LedgerRecovery(PartitionTail.readersOf(kafka), version, job, shard)
+                .recover(last, true);
+      }
+    }
+  }
 
   private final KafkaSettings kafka;
   private final Admin admin;
   private final JobManifest version;
   private final Job job;
   private final TopicNames topics;
-  private final List<String> publishers;
+  private final List<TransactionalId> publishers;
   private final List<Reading> readings;
 
   /** Reads the ledgers of a version. */
@@ -59,69 +87,93 @@ public final class JobVersionSealer {
     publishers =
         IntStream.range(0, version.shards())
             .mapToObj(shard -> WriterIds.ofMergers(kafka, admin, topics, version.format(), shard))
-            .map(TransactionalId::current)
             .toList();
-    readings = IntStream.range(0, version.shards()).mapToObj(this::read).toList();
-  }
-
-  private Reading read(int shard) {
-    Ledger<PublicationLedger> ledger = ShardLedgers.of(topics, version, shard);
-    TopicPartition partition = ledger.partition();
-    try (var reader = new TopicReader(kafka, kafka.consumer(Map.of()), PATIENCE)) {
-      reader.readFrom(partition, 0);
-      reader.stepTo(
-          partition,
-          reader.end(partition),
-          ledger.sink(any -> {}, any -> {}, any -> {}, any -> {}));
-      PublicationLedger last =
-          ledger.last().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
-      if (ledger.isInDoubt()) {
-        last =
-            new LedgerRecovery(PartitionTail.readersOf(kafka), version, job, shard)
-                .recover(last, true);
-      }
-      return new Reading(last, reader.position(partition));
+    publishers.forEach(TransactionalId::current); // It is slow the first time.
+    readings = IntStream.range(0, version.shards()).mapToObj(Reading::new).toList();
+    try (var reader = new TopicReader(kafka, IsolationLevel.READ_COMMITTED, PATIENCE)) {
+      readings.forEach(each -> each.readOn(reader, reader.end(each.ledger.partition())));
     }
   }
 
   /** The end of the newest window that any shard had published. */
   public long publishedUntilMs() {
-    return readings.stream()
-        .mapToLong(each -> each.ledger().publishedUntilMs())
-        .max()
-        .orElseThrow();
+    return readings.stream().mapToLong(each -> each.last.publishedUntilMs()).max().orElseThrow();
   }
 
   /**
    * Seals the ledgers where the next version begins, and writes that version's first ledgers.
    *
    * @param writer has a transaction open
-   * @return false if a ledger has moved on since it was read, so that the transaction must abort
+   * @return false if a publisher has reached that boundary or passed the barrier, so that the
+   *     transaction must abort
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   public boolean write(FencedWriter writer, JobManifest next, Job nextJob) {
-    boolean keepsOutliers = keepsItsQueries(nextJob);
-    String nextLedger = topics.ofVersion(next.jobVersion()).ledger();
-    List.of(topics.ledger(), nextLedger).forEach(writer::leaders);
-    KafkaFutures.await(admin.fenceProducers(publishers).all());
-    // The claim tells the publisher that it is fenced, so that it claims again before a close.
-    byte[] claim = new LedgerClaimRecord(topics.changeTransactionalId()).toBytes(version.format());
-    List<Future<RecordMetadata>> seals = new ArrayList<>();
-    for (int shard = 0; shard < readings.size(); shard++) {
-      PublicationLedger ledger = readings.get(shard).ledger();
-      byte[] sealed = ledger.sealedAt(next.firstWindowMs()).toBytes();
-      long fromMs = next.firstWindowMs();
-      byte[] begun =
-          (keepsOutliers ? ledger.passedOnAt(fromMs) : PublicationLedger.startingAt(fromMs))
-              .toBytes();
-      Ledger<PublicationLedger> old = ShardLedgers.of(topics, version, shard);
-      seals.add(writer.send(old.stateRecord(sealed)));
-      writer.send(old.claimRecord(claim));
-      writer.send(ShardLedgers.of(topics, next, shard).stateRecord(begun));
+    long fromMs = next.firstWindowMs();
+    List.of(topics.ledger(), topics.ofVersion(next.jobVersion()).ledger()).forEach(writer::leaders);
+    List<Long> barriers = fenceAndClaim(writer);
+    if (!readOnTo(barriers) || publishedUntilMs() >= fromMs) {
+      return false;
     }
+    boolean keepsOutliers = keepsItsQueries(nextJob);
+    for (Reading each : readings) {
+      var begun =
+          keepsOutliers ? each.last.passedOnAt(fromMs) : PublicationLedger.startingAt(fromMs);
+      var unused =
+          writer.send(ShardLedgers.of(topics, next, each.shard).stateRecord(begun.toBytes()));
+    }
+    List<Long> seals =
+        writeToEach(writer, each -> each.ledger.stateRecord(each.last.sealedAt(fromMs).toBytes()));
+    List<Long> ends = fenceAndClaim(writer);
+    return readings.stream()
+        .allMatch(
+            each ->
+                hasOnlyClaimsBetween(each.ledger, barriers.get(each.shard), seals.get(each.shard))
+                    && hasOnlyClaimsBetween(
+                        each.ledger, seals.get(each.shard), ends.get(each.shard)));
+  }
+
+  /** The claim tells a publisher that it is fenced, so that it claims again before a close. */
+  private List<Long> fenceAndClaim(FencedWriter writer) {
+    KafkaFutures.await(
+        admin.fenceProducers(publishers.stream().map(TransactionalId::current).toList()).all());
+    byte[] claim = new LedgerClaimRecord(topics.changeTransactionalId()).toBytes(version.format());
+    return writeToEach(writer, each -> each.ledger.claimRecord(claim));
+  }
+
+  /** Gives the offsets, by shard. */
+  private List<Long> writeToEach(
+      FencedWriter writer, Function<Reading, ProducerRecord<byte[], byte[]>> record) {
+    List<Future<RecordMetadata>> sent = readings.stream().map(record).map(writer::send).toList();
     writer.flush();
-    return IntStream.range(0, readings.size())
-        .allMatch(s -> KafkaFutures.await(seals.get(s)).offset() == readings.get(s).nextOffset());
+    return sent.stream().map(each -> KafkaFutures.await(each).offset()).toList();
+  }
+
+  /** False if a ledger has been cut back since it was read. */
+  private boolean readOnTo(List<Long> ends) {
+    List<Reading> moved =
+        readings.stream().filter(each -> each.nextOffset != ends.get(each.shard)).toList();
+    if (moved.stream().anyMatch(each -> each.nextOffset > ends.get(each.shard))) {
+      return false;
+    } else if (!moved.isEmpty()) {
+      try (var reader = new TopicReader(kafka, IsolationLevel.READ_COMMITTED, PATIENCE)) {
+        moved.forEach(each -> each.readOn(reader, ends.get(each.shard)));
+      }
+    }
+    return true;
+  }
+
+  private boolean hasOnlyClaimsBetween(Ledger<?> ledger, long after, long before) {
+    if (before == after + 1) {
+      return true;
+    }
+    List<Boolean> areClaims = new ArrayList<>();
+    RecordSink sink =
+        RecordSink.of(record -> areClaims.add(ledger.isClaim(record)))
+            .whenPassedOver((any, offset) -> areClaims.add(false));
+    try (var reader = new TopicReader(kafka, IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
+      reader.readRange(ledger.partition(), after + 1, before, sink);
+    }
+    return before > after && !areClaims.contains(false);
   }
 
   /** What bounds have learned is filed by each query's place in the job, and by its sums. */

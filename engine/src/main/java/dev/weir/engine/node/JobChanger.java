@@ -64,6 +64,7 @@ public final class JobChanger {
 
   private static final long LONGEST_JITTER_MS = 1000;
   private static final int MOST_ATTEMPTS = 20;
+  private static final int MOST_DOUBLINGS = 4;
 
   /** It fits in the part of the default heap that no table may take. */
   private static final long MOST_BYTES_OF_FILES = 256 << 20;
@@ -155,6 +156,10 @@ public final class JobChanger {
           throw new SetupException(
               "The change could not be confirmed: " + e.getMessage() + " Run this again.", e);
         }
+        // Rivals fence each other, so their attempts must spread out until one fits between them.
+        WorkerThread.rest(
+            ThreadLocalRandom.current()
+                .nextLong(LONGEST_JITTER_MS << Math.min(attempt - 1, MOST_DOUBLINGS)));
       }
     }
   }
@@ -262,6 +267,7 @@ public final class JobChanger {
     // Looking first spares a rival that is just committing from being fenced.
     requireNoChangeAfter(last);
     try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_CHANGES)) {
+      writer.prepareAtLeadersOf(topics.job());
       writer.claim();
       requireNoChangeAfter(last);
 

@@ -4,6 +4,8 @@ import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
+import dev.weir.kafka.log.KafkaInternalRules;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -89,6 +92,20 @@ public final class FencedWriter implements AutoCloseable {
       open(entry);
       topics.forEach(producer::partitionsFor);
     }
+  }
+
+  /**
+   * Connects through a topic's proven leaders. A bootstrap address may be that of a deposed broker,
+   * which would hold the transaction until it timed out.
+   */
+  public void prepareAtLeadersOf(String topic) {
+    String leaders =
+        TopicLeadersProbe.await(kafka, topic).terms().values().stream()
+            .flatMap(term -> term.leader().stream())
+            .map(KafkaInternalRules::address)
+            .distinct()
+            .collect(Collectors.joining(","));
+    prepare(leaders.isEmpty() ? kafka : kafka.at(leaders), List.of());
   }
 
   private void open(KafkaSettings entry) {
