@@ -2,6 +2,7 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.kafka.KafkaSettings;
@@ -13,6 +14,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Ends the node if the job topic defines another job, or has gone back to an earlier version. It is
@@ -22,17 +24,39 @@ final class JobTopicWatcher {
 
   static final long EVERY_MS = 10_000;
 
+  /** By then any reader or merger that still runs has made the topics again. */
+  private static final int LOOKS_TO_BE_SURE = 3;
+
   private final KafkaSettings kafka;
   private final Admin admin;
   private final TopicNames topics;
   private final JobHistoryFollower history;
   private List<Object> lastSeen;
+  private int looksWithoutJob;
 
   JobTopicWatcher(KafkaSettings kafka, Admin admin, TopicNames topics, JobHistoryFollower history) {
     this.kafka = kafka;
     this.admin = admin;
     this.topics = topics;
     this.history = history;
+  }
+
+  /** For a node that makes no topic again, and that {@code weir remove} cannot see. */
+  void checkOrEndIfRemoved() {
+    try {
+      check(() -> {});
+      looksWithoutJob = 0;
+    } catch (UnknownTopicOrPartitionException gone) {
+      boolean hasResults = await(admin.listTopics().names()).contains(topics.results());
+      looksWithoutJob = hasResults ? 0 : looksWithoutJob + 1;
+      if (looksWithoutJob < LOOKS_TO_BE_SURE) {
+        throw gone;
+      }
+      throw new SetupException(
+          "The job '%s' has been removed, so this node stops. Starting it again would begin a new job."
+              .formatted(topics.namespace()),
+          gone);
+    }
   }
 
   /** Reads the topic only if it is a new one, or has changed at either end. */

@@ -180,7 +180,7 @@ public final class Node implements AutoCloseable {
     } else {
       var watcher = new JobTopicWatcher(kafka, admin, topics, history);
       checks.every(
-          JobTopicWatcher.EVERY_MS, "Checking the job topic", () -> watcher.check(() -> {}));
+          JobTopicWatcher.EVERY_MS, "Checking the job topic", watcher::checkOrEndIfRemoved);
       var handMade = new HandMadeTopics(kafka, admin, topics);
       checks.every(
           JobTopicWatcher.EVERY_MS,

@@ -1,0 +1,33 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RemovedJobIT {
+  @Test
+  void aGatewayStopsOnceItsJobIsRemoved(@TempDir Path folder) throws Exception {
+    try (Site site = new Site(folder)) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess gateway = site.startNode("--roles", "gateway");
+      ChildProcess worker = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      worker.stop(Site.PATIENCE);
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  site.start("remove", "--namespace", site.topics().namespace(), "--yes")
+                          .awaitExit(Site.PATIENCE)
+                      == 0);
+
+      assertThat(gateway.awaitExit(Site.PATIENCE)).isOne();
+      assertThat(gateway.output()).contains("has been removed");
+    }
+  }
+}
