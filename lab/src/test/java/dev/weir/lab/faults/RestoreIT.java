@@ -6,6 +6,7 @@ import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Path;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,31 @@ class RestoreIT {
       WatchedJob.acceptAll(job.cluster.kafka());
 
       assertThat(job.bill(lostMs + 2 * WINDOW_MS, laterMs + WINDOW_MS)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aPartialThatWasOnItsWayDoesNotReachTheRestoredKafka() throws Exception {
+    try (var job = WatchedJob.onALoneBroker(folder, true)) {
+      job.startNode();
+      backUp(job);
+      job.awaitResult(job.send());
+      Wait.untilTime(WatchedJob.windowOf(System.currentTimeMillis()) + WINDOW_MS);
+      long lostMs = job.send();
+      Wait.untilTime(lostMs + WINDOW_MS * 3 / 4);
+      job.broker.kill();
+      job.broker.restoreDisk();
+      job.cluster.startBrokers();
+      await().atMost(PATIENCE).until(() -> !job.node.isAlive());
+      job.startNode();
+      long laterMs = job.send();
+      for (long windowMs = lostMs; windowMs <= laterMs; windowMs += WINDOW_MS) {
+        job.awaitResult(windowMs);
+      }
+
+      WatchedJob.acceptAll(job.cluster.kafka());
+
+      assertThat(job.bill(lostMs, laterMs + WINDOW_MS)).isEqualTo(1);
     }
   }
 
