@@ -2,7 +2,6 @@ package dev.weir.cli.export;
 
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
-import dev.weir.engine.block.JsonRows;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
@@ -179,32 +178,36 @@ public final class FlatRowExporter implements AutoCloseable {
     TornWindows windows = torn.get(partition);
     windows.reach(record.offset());
     SourcePosition before = windows.position().at(record.offset());
-    List<Row> own = flatten(record, source);
+    List<Row> own = rows.rowsOf(record, source);
     if (own.isEmpty()) {
-      return List.of();
-    } else if (BlockHeader.standsForRows(record.value())) {
-      windows.takeBlock(own.size());
-    } else if (windows.isEndedBy(record.value(), rows.of(record).orElseThrow().hasJsonRows())) {
       return List.of();
     }
     Row last = own.get(own.size() - 1);
-    List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
-    if (source == Source.CORRECTION && last.endsWindow()) {
-      superseded
-          .computeIfAbsent(partition, this::supersededIn)
-          .by(last, record.offset())
-          .forEach(old -> made.add(progress.rowFrom(record, before, old)));
+    List<Row> all = new ArrayList<>();
+    boolean isTorn = false;
+    if (BlockHeader.standsForRows(record.value())) {
+      windows.takeBlock(own.size());
+    } else {
+      isTorn = windows.isEndedBy(record.value(), rows.of(record).orElseThrow().hasJsonRows());
     }
-    own.subList(0, own.size() - 1).forEach(row -> made.add(progress.rowFrom(record, before, row)));
-    made.add(progress.rowFrom(record, windows.position(), last));
+    if (source == Source.RESULT
+        && last.endsWindow()
+        && before.rowsSinceLoss() != SourcePosition.NO_LOSS) {
+      var damaged = new DamagedResults(rereader, rows, record);
+      all.addAll(damaged.replay(kafka, topics));
+      isTorn &= !damaged.completesWindow();
+    } else if (source == Source.CORRECTION && last.endsWindow() && !isTorn) {
+      all.addAll(
+          superseded.computeIfAbsent(partition, this::supersededIn).by(last, record.offset()));
+    }
+    all.addAll(isTorn ? List.of() : own);
+    List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
+    for (Row row : all) {
+      made.add(
+          progress.rowFrom(
+              record, made.size() < all.size() - 1 ? before : windows.position(), row));
+    }
     return made;
-  }
-
-  private List<Row> flatten(ConsumerRecord<byte[], byte[]> record, Source source) {
-    return rows.of(record).stream()
-        .flatMap(
-            own -> JsonRows.of(record).stream().flatMap(json -> own.flatten(json, source).stream()))
-        .toList();
   }
 
   private SupersededRows supersededIn(TopicPartition partition) {
@@ -215,7 +218,7 @@ public final class FlatRowExporter implements AutoCloseable {
                 from,
                 until,
                 RecordSink.of(each).onDamage(RecordSink.Damage.MEND_OR_PASS_OVER)),
-        record -> flatten(record, Source.SUPERSEDED));
+        record -> rows.rowsOf(record, Source.SUPERSEDED));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.

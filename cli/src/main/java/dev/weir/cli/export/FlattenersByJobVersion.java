@@ -6,8 +6,10 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.block.JsonRows;
 import dev.weir.kafka.JobVersionHeader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -36,7 +38,27 @@ public final class FlattenersByJobVersion {
 
   /** Empty if the record's version of the job has no such query, or does not exist. */
   Optional<ResultFlattener> of(ConsumerRecord<byte[], byte[]> record) {
-    int number = JobVersionHeader.of(record);
+    return of(JobVersionHeader.of(record));
+  }
+
+  /** The same for the version that held at a time. */
+  Optional<ResultFlattener> at(long timeMs) {
+    return of(history().at(timeMs).jobVersion());
+  }
+
+  JobHistory history() {
+    return history.get();
+  }
+
+  List<ResultFlattener.Row> rowsOf(
+      ConsumerRecord<byte[], byte[]> record, ResultFlattener.Source source) {
+    return of(record).stream()
+        .flatMap(
+            own -> JsonRows.of(record).stream().flatMap(json -> own.flatten(json, source).stream()))
+        .toList();
+  }
+
+  private Optional<ResultFlattener> of(int number) {
     JobHistory known = history.covering(number);
     return number > known.versions().size()
         ? Optional.empty()

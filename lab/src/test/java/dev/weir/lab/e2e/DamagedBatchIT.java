@@ -23,6 +23,7 @@ import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -99,6 +101,71 @@ class DamagedBatchIT {
     }
   }
 
+  @Test
+  void resultsThatNoReplicaHasAreReplayedForTheExport() throws Exception {
+    String text = JobFile.defaultText();
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        Site site = new Site(folder, "30s", text, kafka.settings());
+        var producer = Impressions.producer(Map.of("bootstrap.servers", kafka.bootstrap()))) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      new Impressions(site.input()).send(producer, 500, 1);
+      long untilMs = System.currentTimeMillis() + Site.WINDOW_MS;
+      site.awaitWindowsPast(untilMs + Site.WINDOW_MS);
+      List<JsonNode> whole = exportedBefore(site, "whole", untilMs);
+
+      damageLargestBatch(kafka, site.topics().results());
+
+      assertThat(whole).hasSizeGreaterThan(20);
+      assertThat(exportedBefore(site, "mended", untilMs))
+          .containsExactlyInAnyOrderElementsOf(whole);
+    }
+  }
+
+  private static List<JsonNode> exportedBefore(Site site, String into, long untilMs) {
+    List<JsonNode> rows = new ArrayList<>();
+    try (var export =
+        site.start("export", "--namespace", site.topics().namespace(), "--into", into)) {
+      await().atMost(Site.PATIENCE).until(() -> export.output().contains("Exporting to"));
+      try (var feed =
+          new CommittedRecordReader<>(
+              site.kafka(), into, 0, (value, stamp) -> JsonRecords.parse(value, JsonNode.class))) {
+        await()
+            .atMost(Site.PATIENCE)
+            .pollInSameThread()
+            .until(
+                () ->
+                    rows.addAll(feed.poll())
+                        && rows.removeIf(row -> row.get("window_start").asLong() >= untilMs));
+      }
+    }
+    return rows;
+  }
+
+  private static void damageLargestBatch(LocalKafka kafka, String topic) throws IOException {
+    Path log = kafka.broker(0).dataDir().resolve(topic + "-0/" + "0".repeat(20) + ".log");
+    long end = 0;
+    int largest = 0;
+    long last = 0;
+    for (var batch :
+        MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log))).batches()) {
+      end += batch.sizeInBytes();
+      last = batch.sizeInBytes() > largest ? end - 1 : last;
+      largest = Math.max(largest, batch.sizeInBytes());
+    }
+    try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+      invertByte(file, last);
+    }
+  }
+
+  private static void invertByte(RandomAccessFile file, long at) throws IOException {
+    file.seek(at);
+    int sound = file.read();
+    file.seek(at);
+    file.write(~sound);
+  }
+
   private static void write(KafkaSettings kafka) {
     try (var producer = kafka.producer(Map.of("acks", "all", "linger.ms", 0))) {
       KafkaFutures.await(producer.send(JOB.toRecord(JOB.job())));
@@ -140,11 +207,7 @@ class DamagedBatchIT {
     Path logs = kafka.broker(rows.partitions().get(0).leader().id()).dataDir();
     try (var file =
         new RandomAccessFile(logs.resolve(ROWS + "-0/" + "0".repeat(20) + ".log").toFile(), "rw")) {
-      long lastOfRows = file.length() - MARKER_BYTES - 1;
-      file.seek(lastOfRows);
-      int sound = file.read();
-      file.seek(lastOfRows);
-      file.write(~sound);
+      invertByte(file, file.length() - MARKER_BYTES - 1);
     }
   }
 
