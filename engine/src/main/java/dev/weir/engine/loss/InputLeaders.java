@@ -15,6 +15,7 @@ import dev.weir.kafka.log.BrokerClient.Leader;
 import dev.weir.kafka.log.Fetcher;
 import dev.weir.kafka.log.OffsetRequests;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -104,13 +105,33 @@ final class InputLeaders {
         .isPresent();
   }
 
-  int replicasOf(int partition) {
+  /**
+   * Whether a replica could be elected while so many others are offline. It could not if there are
+   * no more, or if those would be most of Kafka's controllers too.
+   */
+  boolean mayElectWithout(int partition, int offline) {
     TopicPartition named = brokers.partitions().at(partition);
-    return brokers.partitionsOf(named.topic()).stream()
-        .filter(each -> each.partition() == named.partition())
-        .mapToInt(each -> each.replicas().length)
-        .findAny()
-        .orElse(Integer.MAX_VALUE);
+    List<Integer> replicas =
+        brokers.partitionsOf(named.topic()).stream()
+            .filter(each -> each.partition() == named.partition())
+            .flatMap(each -> Arrays.stream(each.replicas()))
+            .map(Node::id)
+            .toList();
+    int left = replicas.size() - offline;
+    if (left <= 0) {
+      return replicas.isEmpty();
+    }
+    Set<Integer> controllers = controllersBy(leaders.get(partition).node());
+    return 2 * (replicas.stream().filter(controllers::contains).count() - left)
+        <= controllers.size();
+  }
+
+  private Set<Integer> controllersBy(Node broker) {
+    var ids = brokers.controllerIds(broker);
+    for (long beganNs = System.nanoTime(); !ids.isDone() && isWithin(patience, beganNs); ) {
+      brokers.poll(20);
+    }
+    return ids.getNow(Set.of());
   }
 
   /** Empty if there is no such record, or no broker stamped it. */

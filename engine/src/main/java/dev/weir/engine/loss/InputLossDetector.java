@@ -276,10 +276,14 @@ final class InputLossDetector implements AutoCloseable {
             : witness);
   }
 
-  /** Such an election loses events though no broker restarts, unless each replica had every one. */
+  /**
+   * Such an election loses events though no broker restarts, if all that had them were offline. The
+   * questions that cost least come first.
+   */
   private boolean mayHaveBeenForced(int partition, End old, End now) {
     return !sawWhoWasInSync(old)
-        && input.replicasOf(partition) > durability.get().fewestCopies()
+        && old.leavesRoomForAForcedElection(now, epoch -> false)
+        && input.mayElectWithout(partition, durability.get().fewestCopies())
         && old.leavesRoomForAForcedElection(now, epoch -> input.hasRecordsOf(partition, epoch));
   }
 

@@ -310,6 +310,11 @@ public final class BrokerClient implements AutoCloseable {
     return known != null && known.apiVersion(request) == null;
   }
 
+  /** The ids of Kafka's controllers, if need be as a broker reports them. None if it will not. */
+  public CompletableFuture<Set<Integer>> controllerIds(Node broker) {
+    return controllers().voters(this, broker);
+  }
+
   ControllerCheck controllers() {
     return controllers.get();
   }

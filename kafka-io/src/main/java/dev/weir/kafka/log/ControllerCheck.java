@@ -57,6 +57,13 @@ final class ControllerCheck {
     return 2 * brokers.map(Node::id).distinct().filter(known::contains).count() > known.size();
   }
 
+  /** Their ids, which it asks for unless it has been answered lately. None if it is not told. */
+  CompletableFuture<Set<Integer>> voters(BrokerClient brokers, Node broker) {
+    return refreshDueNs - System.nanoTime() > VOTERS_RETRY_NS || !voters.isEmpty()
+        ? CompletableFuture.completedFuture(voters)
+        : standingOf(brokers, broker).thenApply(any -> voters);
+  }
+
   /** Asks who the controllers are, if that is due. */
   void refreshVoters(BrokerClient brokers, Node broker) {
     if (System.nanoTime() - refreshDueNs >= 0) {
