@@ -27,8 +27,9 @@ public record WriterTimeouts(
   public static final WriterTimeouts OF_RECOUNTS =
       new WriterTimeouts(60_000, 15_000, 15_000, OptionalInt.of(5000));
 
+  /** A deposed broker holds a request until it is given up, and only then is another one sought. */
   public static final WriterTimeouts OF_EXPORTS =
-      new WriterTimeouts(60_000, 120_000, 60_000, OptionalInt.of(10_000));
+      new WriterTimeouts(60_000, 30_000, 15_000, OptionalInt.of(10_000));
 
   public WriterTimeouts times(int factor) {
     return new WriterTimeouts(
