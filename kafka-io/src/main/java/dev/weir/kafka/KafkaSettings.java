@@ -173,7 +173,11 @@ public final class KafkaSettings {
                       "default.api.timeout.ms",
                       15_000,
                       "connections.max.idle.ms",
-                      30_000))));
+                      30_000,
+                      // One that knows of a single broker believes it, so it must soon hear of
+                      // others.
+                      "metadata.max.age.ms",
+                      5000))));
     } catch (KafkaException e) {
       Throwable reason = e.getCause() == null ? e : e.getCause();
       throw new SetupException(

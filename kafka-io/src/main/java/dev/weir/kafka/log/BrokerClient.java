@@ -290,7 +290,7 @@ public final class BrokerClient implements AutoCloseable {
   }
 
   /** At first these are the bootstrap addresses. */
-  List<Node> allBrokers() {
+  public List<Node> allBrokers() {
     return metadata.fetch().nodes();
   }
 

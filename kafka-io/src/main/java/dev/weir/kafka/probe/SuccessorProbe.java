@@ -67,6 +67,12 @@ public final class SuccessorProbe implements AutoCloseable {
     List<Node> brokers =
         believed.fetch().nodes().stream().sorted(Comparator.comparingInt(Node::id)).toList();
     if (brokers.size() < 2 || believed.fetch().isBootstrapConfigured()) {
+      // A consumer whose leader answers would not hear for minutes that other replicas are back.
+      if (partitions.stream()
+          .map(believed.fetch()::partition)
+          .anyMatch(known -> known != null && known.replicas().length > 1)) {
+        believed.requestUpdate(true);
+      }
       return;
     }
     turn = (turn + 1) % Math.min(WITNESSES, brokers.size());

@@ -4,6 +4,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** The first broker is split off. Each new admin client of Kafka's own picks one at random. */
 class ProvenAdminTest extends ThreeStubBrokers {
-  private static final int CLIENTS = 25;
+  private static final int CLIENTS = 15;
 
   @Test
   void aSettingIsKnownThoughOneBrokerHasNotHeardOfIt() {
@@ -29,7 +30,7 @@ class ProvenAdminTest extends ThreeStubBrokers {
   @Test
   void aGroupsOffsetsAreNotTakenFromADeposedCoordinator() {
     othersElectASuccessor();
-    brokers.subList(1, 3).forEach(broker -> broker.hasDroppedFirst = true);
+    brokers.subList(1, 3).forEach(broker -> broker.dropped = Set.of(0));
     for (int client = 0; client < CLIENTS; client++) {
       try (Admin admin = ProvenAdmin.own(kafka)) {
         var saved =

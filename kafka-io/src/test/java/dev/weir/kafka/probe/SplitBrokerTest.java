@@ -24,11 +24,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -234,6 +236,29 @@ class SplitBrokerTest extends ThreeStubBrokers {
               client.poll(10);
               assertThat(client.leaderOf(0).map(BrokerClient.Leader::epoch)).contains(epoch);
             });
+  }
+
+  @Test
+  void aFollowerThatOnceSawOneLiveBrokerLeavesItWhenItIsDeposed() {
+    var partition = new TopicPartition(TOPIC, 0);
+    brokers.get(0).dropped = Set.of(1, 2);
+    brokers.get(0).fetchError = Errors.NONE;
+    brokers.get(1).fetchError = Errors.TOPIC_AUTHORIZATION_FAILED;
+    try (var reader = TopicReader.lasting(kafka, 100)) {
+      reader.begin(List.of(partition), any -> 10);
+      Runnable step = () -> reader.step(RecordSink.of(record -> {}), Duration.ofMillis(100));
+      assertThat(reader.end(partition)).isEqualTo(10);
+      IntStream.range(0, 10).forEach(any -> step.run());
+
+      brokers.get(0).dropped = Set.of();
+      othersElectASuccessor();
+
+      await()
+          .pollInSameThread()
+          .atMost(Duration.ofSeconds(40))
+          .untilAsserted(
+              () -> assertThatThrownBy(step::run).isInstanceOf(TopicAuthorizationException.class));
+    }
   }
 
   private static Place locate(BrokerClient client) {

@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -114,7 +115,7 @@ abstract class ThreeStubBrokers {
     final AtomicInteger descriptions = new AtomicInteger();
     final AtomicInteger commits = new AtomicInteger();
     volatile boolean isCaughtUp;
-    volatile boolean hasDroppedFirst;
+    volatile Set<Integer> dropped = Set.of();
     volatile String cleanupPolicy = "delete";
     volatile Errors controllersError = Errors.NONE;
     volatile long controllerAloneMs;
@@ -252,7 +253,8 @@ abstract class ThreeStubBrokers {
       descriptions.incrementAndGet();
       Belief now = belief;
       var data = new MetadataResponseData().setClusterId("c");
-      for (Broker each : brokers.stream().skip(hasDroppedFirst ? 1 : 0).toList()) {
+      for (Broker each :
+          brokers.stream().filter(any -> !dropped.contains(any.node.id())).toList()) {
         var told = new MetadataResponseBroker().setNodeId(each.node.id());
         data.brokers().add(told.setHost(each.node.host()).setPort(each.node.port()));
       }
@@ -260,6 +262,7 @@ abstract class ThreeStubBrokers {
       for (int p = 0; p < now.partitions(); p++) {
         var partition = new MetadataResponsePartition().setPartitionIndex(p);
         partition.setLeaderId(now.leader()).setLeaderEpoch(now.epoch()).setIsrNodes(now.inSync());
+        partition.setReplicaNodes(FIRST.inSync());
         topic.setTopicId(topicId).partitions().add(partition);
       }
       if (request.topics() != null || now.partitions() > 0) {
