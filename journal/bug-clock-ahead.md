@@ -21,7 +21,7 @@ stepped over that stamp. By arrival, the time came from one broker, with no vote
   would need a partition on every broker, and so a right on the cluster that these jobs do without.
 
 **Cost.** For as long as the clock was ahead by, those windows are open and hold up less urgent recounts. After an error
-of days, the partition's records must be deleted. By arrival, a node that starts during the jump believes it, and a real
+of days, the partition's records must be deleted. By arrival, a node that started during the jump believed it [until later](bug-time-from-one-broker.md), and a real
 change of the brokers' clocks alone is followed ten minutes late.
 
 **Tests.** `InputFeedTest.windowsThatAStampFromTheFutureClosesAreFlaggedButNotLost`, `ClockJumpFilterTest`.

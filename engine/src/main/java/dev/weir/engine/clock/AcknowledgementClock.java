@@ -7,8 +7,12 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -20,13 +24,15 @@ import org.slf4j.LoggerFactory;
 /**
  * The log's clock for windows by arrival, which need nodes to agree on the time but need no proof
  * about any one broker. An ordinary producer writes an empty record to one of the job's topics
- * every few seconds, and the acknowledgement has the broker's stamp.
+ * every few seconds, and the acknowledgement has the broker's stamp. A cut cannot be undone, so a
+ * stamp with which this machine's clock disagrees is put to a {@link ClockVote}.
  */
 public final class AcknowledgementClock implements LogClock {
   private static final Logger LOG = LoggerFactory.getLogger(AcknowledgementClock.class);
 
   private static final long EVERY_MS = 2000;
   private static final long RETRY_MS = 50;
+  private static final long UNDECIDED_REST_MS = 200;
   private static final long SILENCE_MS = 2000;
   private static final long QUICK_READINGS_MS = 3000;
 
@@ -36,6 +42,17 @@ public final class AcknowledgementClock implements LogClock {
   /** The first round trip is slow, since it connects, and so says little. */
   private static final int QUICK_READINGS = 3;
 
+  private static final long MOST_DISAGREEMENT_MS = 500;
+
+  /** If most brokers give no time for so long, the one that does is believed. */
+  private static final long VOTE_PATIENCE_MS = 20_000;
+
+  private final Supplier<ClockVote> votes;
+
+  /** Null until a stamp is disputed. */
+  private ClockVote vote;
+
+  private OptionalLong undecidedSinceMs = OptionalLong.empty();
   private final Producer<byte[], byte[]> producer;
   private final String topic;
   private final ClockOffsetEstimator offsetEstimator =
@@ -49,9 +66,12 @@ public final class AcknowledgementClock implements LogClock {
   private boolean failing;
   private long dueAtMs = Long.MIN_VALUE;
 
-  /** Brokers must stamp the topic, and its readers must pass over records without a value. */
-  public AcknowledgementClock(KafkaSettings kafka, String topic) {
-    this.topic = topic;
+  /**
+   * Brokers must stamp the status topic, and its readers must pass over records without a value.
+   */
+  public AcknowledgementClock(KafkaSettings kafka, Admin admin, TopicNames topics) {
+    topic = topics.status();
+    votes = () -> new ClockVote(kafka, admin, topics);
     producer =
         kafka.producer(
             Map.of(
@@ -107,23 +127,21 @@ public final class AcknowledgementClock implements LogClock {
     try {
       long stampMs =
           KafkaFutures.await(producer.send(new ProducerRecord<>(topic, 0, null, null))).timestamp();
-      if (jumps.believes(stampMs, monotonicMs(), System.currentTimeMillis())) {
-        offsetEstimator.heard(0, stampMs, sentAtMs, monotonicMs());
-      } else {
-        LOG.warn(
-            "The clock of the broker that leads {} has jumped {} s ahead, and is ignored for now",
-            topic,
-            (stampMs - offsetEstimator.nowMs()) / 1000);
-      }
-      suspension.settle(suspectedAtMs);
-      stalls.answered(0, Math.min(stampMs, offsetEstimator.nowMs()));
-      if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
+      long doneAtMs = monotonicMs();
+      boolean isSettled = hear(stampMs, sentAtMs, doneAtMs);
+      stalls.answered(0, Math.min(stampMs, offsetEstimator.offsetMs() + doneAtMs));
+      if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
         recoveredMs = offsetEstimator.nowMs();
       }
       failing = false;
-      int count = Math.min(QUICK_READINGS, readingCount + 1);
-      readingCount = count;
-      dueAtMs = monotonicMs() + (count < QUICK_READINGS ? 0 : EVERY_MS);
+      if (isSettled) {
+        suspension.settle(suspectedAtMs);
+        int count = Math.min(QUICK_READINGS, readingCount + 1);
+        readingCount = count;
+        dueAtMs = monotonicMs() + (count < QUICK_READINGS ? 0 : EVERY_MS);
+      } else {
+        WorkerThread.rest(UNDECIDED_REST_MS);
+      }
     } catch (InterruptException stopped) {
       throw stopped;
     } catch (KafkaException unanswered) {
@@ -132,8 +150,48 @@ public final class AcknowledgementClock implements LogClock {
     }
   }
 
+  /** False if the stamp is disputed, and the brokers have yet to decide. */
+  private boolean hear(long stampMs, long sentAtMs, long doneAtMs) {
+    long wallMs = System.currentTimeMillis();
+    long timeMs = stampMs;
+    if (disagree(stampMs, wallMs, doneAtMs - sentAtMs)) {
+      vote = vote == null ? votes.get() : vote;
+      OptionalLong aheadMs = vote.aheadMs();
+      if (aheadMs.isPresent()) {
+        undecidedSinceMs = OptionalLong.empty();
+        long votedMs = wallMs + aheadMs.getAsLong();
+        timeMs = disagree(stampMs, votedMs, doneAtMs - sentAtMs) ? votedMs : stampMs;
+      } else if (!vote.isImpossible()) {
+        undecidedSinceMs = OptionalLong.of(undecidedSinceMs.orElse(doneAtMs));
+        if (doneAtMs - undecidedSinceMs.getAsLong() < VOTE_PATIENCE_MS) {
+          return false;
+        }
+      }
+    } else {
+      undecidedSinceMs = OptionalLong.empty();
+    }
+    if (jumps.believes(timeMs, doneAtMs, wallMs)) {
+      offsetEstimator.heard(0, timeMs, sentAtMs, doneAtMs);
+    } else {
+      LOG.warn(
+          "The clock of the broker that leads {} has jumped {} s ahead, and is ignored for now",
+          topic,
+          (timeMs - offsetEstimator.nowMs()) / 1000);
+    }
+    return true;
+  }
+
+  /** Compares a stamp with the time by another clock at the end of its round trip. */
+  private static boolean disagree(long stampMs, long otherMs, long tripMs) {
+    return stampMs > otherMs + MOST_DISAGREEMENT_MS
+        || stampMs < otherMs - tripMs - MOST_DISAGREEMENT_MS;
+  }
+
   @Override
   public void finish() {
+    if (vote != null) {
+      vote.close();
+    }
     producer.close(Duration.ZERO);
   }
 }

@@ -31,7 +31,11 @@ final class ClockOffsetEstimator {
   private final Map<Integer, Reading> readings = new HashMap<>();
   private volatile long offsetMs;
 
+  /** It breaks a tie. One broker alone does not move it, or the first to answer would win. */
+  private long agreedMs;
+
   ClockOffsetEstimator(long firstGuessMs) {
+    agreedMs = firstGuessMs;
     offsetMs = firstGuessMs;
   }
 
@@ -53,9 +57,10 @@ final class ClockOffsetEstimator {
   synchronized void heard(int broker, long stampMs, long sentAtMs, long doneAtMs) {
     readings.put(broker, new Reading(stampMs, sentAtMs, doneAtMs));
     LongStream votes = readings.values().stream().mapToLong(r -> r.vote(offsetMs, doneAtMs));
-    LongStream tieBreaker = readings.size() % 2 == 0 ? LongStream.of(offsetMs) : LongStream.empty();
+    LongStream tieBreaker = readings.size() % 2 == 0 ? LongStream.of(agreedMs) : LongStream.empty();
     long[] sorted = LongStream.concat(votes, tieBreaker).sorted().toArray();
     offsetMs = sorted[sorted.length / 2];
+    agreedMs = readings.size() > 1 ? offsetMs : agreedMs;
   }
 
   /** A broker that does not answer has no vote. */

@@ -45,6 +45,7 @@ final class ClockPartitionAssigner {
   private final String topic;
   private final Set<String> extraTopics = ConcurrentHashMap.newKeySet();
   private final Set<String> refusedTopics = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> createAgainMs = new HashMap<>();
   private long askAgainMs = Long.MIN_VALUE;
 
   ClockPartitionAssigner(Admin admin, TopicNames topics) {
@@ -121,6 +122,20 @@ final class ClockPartitionAssigner {
             });
   }
 
+  /** Whether a broker has a clock topic of its own. If not, it asks for one, without waiting. */
+  boolean hasTopicFor(int broker, long nowMs) {
+    boolean hasOne = extraTopics.contains(topics.clockOf(broker));
+    if (!hasOne && !wasRefused() && nowMs >= createAgainMs.getOrDefault(broker, nowMs)) {
+      createAgainMs.put(broker, nowMs + BETWEEN_REQUESTS_MS);
+      createTopicFor(broker);
+    }
+    return hasOne;
+  }
+
+  boolean wasRefused() {
+    return !refusedTopics.isEmpty();
+  }
+
   /** Adding a partition takes the right to alter a topic, and this only the right to create one. */
   @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
   private void createTopicFor(int broker) {
@@ -140,7 +155,7 @@ final class ClockPartitionAssigner {
               } else if (!(refusal instanceof RetriableException)
                   && refusedTopics.add(spec.name())) {
                 LOG.error(
-                    "Windows miss input until the clock of broker {} can be read, and Kafka refused topic {} ({}). Allow Alter on topic {}",
+                    "The clock of broker {} cannot be read, which windows need, since Kafka refused topic {} ({}). Allow that, or Alter on topic {}",
                     broker,
                     spec.name(),
                     refusal.getMessage(),

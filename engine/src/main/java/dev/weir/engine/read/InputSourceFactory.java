@@ -20,7 +20,7 @@ public final class InputSourceFactory {
   public static LogClock clock(KafkaSettings kafka, Admin admin, Job job, boolean byArrival) {
     TopicNames topics = new TopicNames(job.namespace());
     return byArrival
-        ? new AcknowledgementClock(kafka, topics.status())
+        ? new AcknowledgementClock(kafka, admin, topics)
         : new BrokerClock(
             kafka, admin, topics, job.topics(), job.windowLengthMs(), System::currentTimeMillis);
   }

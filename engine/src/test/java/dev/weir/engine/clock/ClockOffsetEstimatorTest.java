@@ -50,6 +50,13 @@ class ClockOffsetEstimatorTest {
     assertThat(offsetEstimator.offsetMs()).isGreaterThan(TRUE_MS + 21_000 - TRIP_MS);
   }
 
+  @Test
+  void theFirstToAnswerDoesNotWinATie() {
+    round(0, 40_000, 0);
+
+    assertThat(offsetEstimator.offsetMs()).isBetween(TRUE_MS - TRIP_MS, TRUE_MS + TRIP_MS);
+  }
+
   private void round(long atMs, long... errorMsByBroker) {
     for (int broker = 0; broker < errorMsByBroker.length; broker++) {
       long stampMs = TRUE_MS + atMs + TRIP_MS / 2 + errorMsByBroker[broker];

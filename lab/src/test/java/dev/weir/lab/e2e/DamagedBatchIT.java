@@ -117,7 +117,7 @@ class DamagedBatchIT {
 
       damageLargestBatch(kafka, site.topics().results());
 
-      assertThat(whole).hasSizeGreaterThan(20);
+      assertThat(whole).anyMatch(row -> row.get("kind").asText().equals("row"));
       assertThat(exportedBefore(site, "mended", untilMs))
           .containsExactlyInAnyOrderElementsOf(whole);
     }

@@ -1,0 +1,66 @@
+package dev.weir.lab.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weir.engine.LogClock;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.kafka.TopicNames;
+import dev.weir.lab.faults.rig.FaultableHost;
+import dev.weir.lab.faults.rig.SkewableHostClock;
+import dev.weir.query.JobFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FastClockIT {
+  @Test
+  void byArrivalANewProcessDoesNotTakeTheTimeFromOneFastBroker(@TempDir Path folder)
+      throws Exception {
+    assumeTrue(SkewableHostClock.isPossible(), "libfaketime is not installed");
+    try (var job = new WatchedJob(folder, 3, true);
+        Admin admin = job.cluster.kafka().admin()) {
+      var status = new NewTopic(new TopicNames("weir").status(), Map.of(0, List.of(1)));
+      admin
+          .createTopics(List.of(status.configs(Map.of("message.timestamp.type", "LogAppendTime"))))
+          .all()
+          .get();
+
+      advance(job.cluster.brokers().get(1));
+      assertThat(aheadMs(job, admin)).isCloseTo(0, within(10_000L));
+
+      advance(job.cluster.brokers().get(2));
+      assertThat(aheadMs(job, admin))
+          .as("once most brokers agree")
+          .isCloseTo(40_000, within(10_000L));
+    }
+  }
+
+  private static void advance(FaultableHost broker) {
+    broker.clock().shift(40);
+    await()
+        .atMost(WatchedJob.PATIENCE)
+        .until(() -> broker.readClockMs() > System.currentTimeMillis() + 20_000);
+  }
+
+  private static long aheadMs(WatchedJob job, Admin admin) {
+    LogClock clock =
+        InputSourceFactory.clock(
+            job.cluster.kafka(), admin, JobFile.parse(JobFile.defaultText()), true);
+    var ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
+    try {
+      clock.awaitFirstReading();
+      return clock.nowMs() - System.currentTimeMillis();
+    } finally {
+      ticking.abandon();
+    }
+  }
+}
