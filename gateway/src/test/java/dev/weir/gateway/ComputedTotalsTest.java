@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Job;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComputedTotalsTest {
 
@@ -54,6 +58,20 @@ class ComputedTotalsTest {
       assertThat(served.get("/api/job").json().findValuesAsText("has_total"))
           .containsExactly("true", "true", "true", "true", "false", "false");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-70, results lack the parts of a column that selects none of them",
+      withExceptions = AssertionError.class)
+  void aBareMeanAndAPercentileInAnExpressionHaveTotals() {
+    Job job =
+        JobFile.parse(
+            FILE.replaceFirst(
+                "(?s)SUM.*unselected",
+                "AVG(worth) AS mean, PERCENTILE(micros, 0.5) + 1 AS padded"));
+
+    assertThat(new TotalsRules(job, job.queries().get(0)).names()).contains("mean", "padded");
   }
 
   /** Totals never read a window's own computed columns. */

@@ -79,9 +79,7 @@ public final class RoundSums {
   public void begin(OffsetStretch next, boolean isStampedByBrokers) {
     block = next;
     offsets += next.length();
-    times =
-        new PaneRuns.Times(
-            query.openMs(), query.closeMs(), query.job().windowLengthMs(), isStampedByBrokers);
+    times = new PaneRuns.Times(query.openMs(), query.closeMs(), query.paneMs(), isStampedByBrokers);
     totals.beginPartition(next.partition());
   }
 

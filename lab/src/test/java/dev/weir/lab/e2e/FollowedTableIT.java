@@ -125,6 +125,43 @@ class FollowedTableIT {
   }
 
   @Test
+  void aQueryJoinsTheRowsThatTheJobRecordedAtTheTime() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      site.createInput(1, "LogAppendTime");
+      createTable(site, Map.of());
+      put(site, producer, "a", "old");
+      long fromMs = System.currentTimeMillis();
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      awaitGroups(site, producer, "a,old");
+      put(site, producer, "a", "new");
+      awaitGroups(site, producer, "a,new");
+      long toMs = System.currentTimeMillis() + 1;
+      site.awaitWindowsPast(toMs);
+      String sql =
+          "SELECT advertiser, SUM(cost_micros) FROM %s AS e JOIN campaigns AS c ON e.campaign_id = c.campaign_id GROUP BY advertiser";
+
+      String answer =
+          Site.succeed(
+              site.start(
+                  "query",
+                  "--job",
+                  folder.resolve("job.yaml"),
+                  "--from",
+                  fromMs,
+                  "--to",
+                  toMs,
+                  sql.formatted(site.input())));
+
+      assertThat(BillsIT.rowsOf(site.run("recount", "--from", fromMs, "--to", toMs)))
+          .hasSize(2)
+          .allSatisfy(row -> assertThat(answer).contains(row.split(",", 4)[3] + ","));
+      assertThat(answer).doesNotContain("has now");
+    }
+  }
+
+  @Test
   void windowsSeeTheRowsThatTheTopicHasThroughAllThatHappensToIt() throws Exception {
     try (Site site = new Site(folder, "30s", JOB);
         Admin admin = site.kafka().admin();

@@ -254,6 +254,16 @@ class LargeRecountTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: J-61, a recount that is too large is given up",
+      withExceptions = AssertionError.class)
+  void aWindowWithSoLongANameIsRecountedAllTheSame() {
+    scan(0, List.of(new Ad("c", "s"), new Ad("c", "x".repeat(1_100_000))));
+
+    assertThat(spend(recount(1000, this::handOver).get(2))).containsEntry("s", 3.0);
+  }
+
+  @Test
   void soLongANameInTheKeyIsNotPassedOverAsIfTheRestWereExact() {
     scan(0, List.of(new Ad("c", "s"), new Ad("x".repeat(1_100_000), "s")));
 
