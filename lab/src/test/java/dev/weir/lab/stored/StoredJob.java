@@ -51,9 +51,9 @@ final class StoredJob implements AutoCloseable {
   private final int httpPort = FreePorts.free();
   private final Path folder;
   private final Path launcher;
-  private final long behindMs;
   private final SkewableHostClock clock;
   private final LocalKafka kafka;
+  private long behindMs;
 
   /** The broker is not started. Every process will have a clock that is {@code behindMs} slow. */
   StoredJob(Path folder, Path launcher, long behindMs) {
@@ -73,6 +73,12 @@ final class StoredJob implements AutoCloseable {
     return System.currentTimeMillis() - behindMs;
   }
 
+  /** Sets every process's clock forward. */
+  void skipTo(long timeMs) {
+    behindMs = System.currentTimeMillis() - timeMs;
+    clock.shift(-behindMs / 1e3);
+  }
+
   long nextBoundaryMs() {
     return (nowMs() / STEP_MS + 1) * STEP_MS;
   }
@@ -85,6 +91,21 @@ final class StoredJob implements AutoCloseable {
   /** Runs {@code tar} with this mode on the broker's files. */
   void tar(String mode, Path archive) {
     succeed(start(Stream.of("tar", mode, archive, "-C", folder, "broker-0/data")));
+  }
+
+  /** Stops the broker, and makes a fixture of its files. */
+  void save(Path fixture, Answers answers) throws IOException {
+    kafka.broker(0).process().stop(PATIENCE);
+    tar("-czf", fixture.resolve(DISK));
+    JSON.writerWithDefaultPrettyPrinter().writeValue(fixture.resolve(ANSWERS).toFile(), answers);
+  }
+
+  /** Sends a few events every second. */
+  void sendUntil(long timeMs) throws InterruptedException {
+    while (nowMs() < timeMs) {
+      send(20);
+      Thread.sleep(700);
+    }
   }
 
   ChildProcess startNode(Path jobFile, String roles) {
@@ -107,19 +128,27 @@ final class StoredJob implements AutoCloseable {
   }
 
   void send(int events) {
+    send(IntStream.range(0, events).mapToObj(n -> nextEvent()));
+  }
+
+  void send(Stream<ProducerRecord<String, String>> records) {
     Map<String, Object> settings =
         Map.of("bootstrap.servers", kafka.bootstrap(), "max.in.flight.requests.per.connection", 1);
     try (var producer =
         new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      IntStream.range(0, events)
-          .mapToObj(n -> producer.send(nextEvent()))
-          .toList()
-          .forEach(KafkaFutures::await);
+      records.map(producer::send).toList().forEach(KafkaFutures::await);
     }
   }
 
-  /** It waits until the totals are exact. */
   Answer answer(String query, long fromMs, long toMs) {
+    List<String> totals = exactTotals(query, fromMs, toMs);
+    List<String> bill = bill("recount", "--query", query, "--from", fromMs, "--to", toMs);
+    assertThat(bill("bill", "--query", query, "--from", fromMs, "--to", toMs)).isEqualTo(bill);
+    return new Answer(totals, bill);
+  }
+
+  /** It waits until they are exact. */
+  List<String> exactTotals(String query, long fromMs, long toMs) {
     JsonNode totals =
         await()
             .atMost(PATIENCE)
@@ -132,10 +161,7 @@ final class StoredJob implements AutoCloseable {
                         && seen.path("windows").asInt()
                             == seen.path("exact_windows").asInt()
                                 + seen.path("recounted_windows").asInt());
-    List<String> bill = bill("recount", "--query", query, "--from", fromMs, "--to", toMs);
-    assertThat(bill("bill", "--query", query, "--from", fromMs, "--to", toMs)).isEqualTo(bill);
-    return new Answer(
-        totals.path("rows").valueStream().map(StoredJob::describe).sorted().toList(), bill);
+    return totals.path("rows").valueStream().map(StoredJob::describe).sorted().toList();
   }
 
   /** The lines of CSV that a command prints. Only its messages have spaces. */

@@ -38,11 +38,7 @@ final class StoredJobRecorder {
       job.startKafka();
       createInput(job, fixture.toString().endsWith("by-arrival"));
       Answers answers = run(job, fixture, List.of(arguments).subList(2, arguments.length));
-      job.kafka().broker(0).process().stop(PATIENCE);
-      job.tar("-czf", fixture.resolve(StoredJob.DISK));
-      StoredJob.JSON
-          .writerWithDefaultPrettyPrinter()
-          .writeValue(fixture.resolve(StoredJob.ANSWERS).toFile(), answers);
+      job.save(fixture, answers);
     }
   }
 
@@ -64,15 +60,15 @@ final class StoredJobRecorder {
     long fromMs = job.nextBoundaryMs() + 2 * StoredJob.STEP_MS;
     long toMs = fromMs + RUN_MS;
 
-    sendUntil(job, fromMs + RUN_MS / 6);
+    job.sendUntil(fromMs + RUN_MS / 6);
     reader.signal("STOP");
-    sendUntil(job, fromMs + RUN_MS / 3);
+    job.sendUntil(fromMs + RUN_MS / 3);
     reader.signal("CONT");
-    sendUntil(job, fromMs + RUN_MS / 2);
+    job.sendUntil(fromMs + RUN_MS / 2);
     if (changes) {
       StoredJob.succeed(job.weir("apply", "--job", last));
     }
-    sendUntil(job, toMs);
+    job.sendUntil(toMs);
 
     Map<String, Answer> answers = new TreeMap<>();
     queries.forEach(query -> answers.put(query, job.answer(query, fromMs, toMs)));
@@ -80,12 +76,5 @@ final class StoredJobRecorder {
     reader.stop(PATIENCE);
     merger.stop(PATIENCE);
     return new Answers(fromMs, toMs, job.nowMs(), answers);
-  }
-
-  private static void sendUntil(StoredJob job, long timeMs) throws InterruptedException {
-    while (job.nowMs() < timeMs) {
-      job.send(20);
-      Thread.sleep(700);
-    }
   }
 }

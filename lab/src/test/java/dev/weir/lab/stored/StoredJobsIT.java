@@ -96,14 +96,9 @@ class StoredJobsIT {
 
   @Test
   void whatFormat4MisreadIsNeitherCalledExactNorBilled() throws Exception {
-    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
-    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-4-misread");
-    Answers then =
-        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
-    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
-    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
-      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
-      job.startKafka();
+    Path fixture = fixture("format-4-misread");
+    Answers then = answersIn(fixture);
+    try (StoredJob job = open(fixture, STOPPED_FOR_MS)) {
       job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
 
       // Nobody has asked for the format to be raised.
@@ -161,15 +156,10 @@ class StoredJobsIT {
 
   @Test
   void theSumsThatFormat3SavedBecomeDurableRollups() throws Exception {
-    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
-    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-3");
-    Answers then =
-        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
-    long behindMs = System.currentTimeMillis() - then.stoppedMs() - 20 * 60_000;
+    Path fixture = fixture("format-3");
+    Answers then = answersIn(fixture);
     TopicNames topics = new TopicNames("weir");
-    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
-      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
-      job.startKafka();
+    try (StoredJob job = open(fixture, 20 * 60_000)) {
       try (Admin admin = job.kafka().settings().admin();
           var reader = new TopicReader(job.kafka().settings())) {
         deleteRecords(admin, reader.partitionsOf(topics.results()));
@@ -189,6 +179,73 @@ class StoredJobsIT {
     }
   }
 
+  @Test
+  void theRollupsDoubtAndTableOfFormat4OpenWhole() throws Exception {
+    Path fixture = fixture("format-4-day");
+    Answers then = answersIn(fixture);
+    try (StoredJob job = open(fixture, STOPPED_FOR_MS)) {
+      job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
+      assertAnswersAre(then, job);
+      succeed(job.weir("apply", "--raise-format"));
+
+      long endMs = then.stoppedMs() / StoredJob.STEP_MS * StoredJob.STEP_MS;
+      ChildProcess refused =
+          job.weir("bill", "--query=pacing", "--from", then.toMs(), "--to", endMs);
+      assertThat(refused.awaitExit(StoredJob.PATIENCE)).isOne();
+      assertThat(refused.output()).contains("weir accept");
+      succeed(job.weir("accept", "--from", then.toMs(), "--to", job.nowMs()));
+      assertThat(eventsIn(job.answer("pacing", then.toMs(), endMs)))
+          .isEqualTo(StoredDayRecorder.EVENTS_IN_DOUBT);
+      assertAnswersAre(then, job);
+    }
+  }
+
+  @Test
+  void theRollupsOfFormat4AloneGiveItsBills() throws Exception {
+    Path fixture = fixture("format-4-day");
+    Answers then = answersIn(fixture);
+    TopicNames topics = new TopicNames("weir");
+    try (StoredJob job = open(fixture, STOPPED_FOR_MS);
+        Admin admin = job.kafka().settings().admin();
+        var reader = new TopicReader(job.kafka().settings())) {
+      for (String topic :
+          List.of(StoredJob.INPUT, topics.results(), topics.recounts(), topics.sums())) {
+        deleteRecords(admin, reader.partitionsOf(topic));
+      }
+      job.startNode(fixture.resolve("job.yaml"), "gateway");
+
+      assertThat(then.queries())
+          .hasSize(2)
+          .allSatisfy(
+              (query, answer) -> {
+                assertThat(job.exactTotals(query, then.fromMs(), then.toMs()))
+                    .isEqualTo(answer.totals());
+                assertThat(
+                        job.bill(
+                            "bill", "--query", query, "--from", then.fromMs(), "--to", then.toMs()))
+                    .isEqualTo(answer.bill());
+              });
+    }
+  }
+
+  private static Path fixture(String name) {
+    return InstallDirectory.path().resolve("lab/src/test/stored").resolve(name);
+  }
+
+  private static Answers answersIn(Path fixture) throws IOException {
+    return StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+  }
+
+  /** Starts a fixture's broker, at a time so long after it stopped. */
+  private StoredJob open(Path fixture, long stoppedForMs) throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    long behindMs = System.currentTimeMillis() - answersIn(fixture).stoppedMs() - stoppedForMs;
+    var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs);
+    job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+    job.startKafka();
+    return job;
+  }
+
   private static void deleteRecords(Admin admin, List<TopicPartition> partitions) {
     var all =
         partitions.stream()
@@ -205,15 +262,10 @@ class StoredJobsIT {
   }
 
   private void assertResumes(String name) throws IOException {
-    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
-    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored").resolve(name);
+    Path fixture = fixture(name);
     Path jobFile = fixture.resolve("job.yaml");
-    Answers then =
-        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
-    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
-    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
-      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
-      job.startKafka();
+    Answers then = answersIn(fixture);
+    try (StoredJob job = open(fixture, STOPPED_FOR_MS)) {
       job.startNode(jobFile, "reader,merger,gateway");
       assertAnswersAre(then, job);
 
