@@ -82,7 +82,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector</argLine>
+          <argLine>-XX:-OmitStackTraceInFastThrow --add-modules=jdk.incubator.vector</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
@@ -280,6 +281,17 @@ public final class JobHistory {
   /** The start of the window that ends at a time, which may be another version's. */
   public long windowBefore(long timeMs) {
     return jobAt(timeMs - 1).windowOf(timeMs - 1);
+  }
+
+  /** The job by which a composed window is written, which knows if any of its panes is misread. */
+  public Job jobFor(ComposedWindow window) {
+    long earlinessMs = window.composition().eventTime().map(time -> time.earlinessMs()).orElse(0L);
+    int first = versions.indexOf(at(window.result().windowMs() - earlinessMs));
+    JobManifest last = at(window.closeMs() - 1);
+    boolean isMisread =
+        versions.subList(first, versions.indexOf(last) + 1).stream()
+            .anyMatch(version -> outline(version).isMisread(window.composition().stated()));
+    return isMisread ? job(last).withMisreadPanes(window.query()) : job(last);
   }
 
   public Job jobAt(long timeMs) {

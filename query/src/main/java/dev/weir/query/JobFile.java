@@ -23,6 +23,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -141,7 +142,8 @@ public final class JobFile {
         Optional.of(declared).filter(all -> all.size() > 1).map(SourceTables::of);
     SqlTableSchema schema;
     QuerySettingsParser.PaneQueries asked;
-    do {
+    Set<String> looselyNamed = new HashSet<>();
+    while (true) {
       schema =
           several.isPresent()
               ? new SqlTableSchema(several.get(), tables, rules)
@@ -149,9 +151,20 @@ public final class JobFile {
       if (adHocSql.isPresent()) {
         schema.allowNoWindow();
       }
-      asked = QuerySettingsParser.read(file, schema);
+      schema.loosenNames(looselyNamed);
+      try {
+        asked = QuerySettingsParser.read(file, schema);
+      } catch (SetupException refused) {
+        if (rules == JobFileRules.CURRENT || !looselyNamed.add(schema.query())) {
+          throw refused;
+        }
+        continue; // A stored job must open.
+      }
       several = several.isPresent() ? several.get().promoting(schema.fields()) : several;
-    } while (several.isPresent());
+      if (several.isEmpty()) {
+        break;
+      }
+    }
 
     Optional<Character> keySeparator =
         declared.stream().flatMap(source -> source.keySeparator().stream()).findFirst();

@@ -194,10 +194,15 @@ public record Job(
     return misreadings.containsKey(query.name());
   }
 
-  /** Whether this build too misreads it, for as long as the stored file is in force. */
+  /** Whether this build's results are wrong too. */
   public boolean staysMisread(Query query) {
     return misreadings.getOrDefault(query.name(), Set.of()).stream()
-        .anyMatch(Misreading::needsNewFile);
+        .anyMatch(Misreading::isInFormat);
+  }
+
+  /** The job as it holds for a composed window which has panes from a misread version. */
+  public Job withMisreadPanes(String query) {
+    return withMisreadings(Map.of(query, Set.of(Misreading.PANES)));
   }
 
   /** The same job, knowing which source each of a running job's partitions is of. */

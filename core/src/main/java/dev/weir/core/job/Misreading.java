@@ -13,11 +13,13 @@ public enum Misreading {
   EMPTY_WRAPPER("an optional Protobuf StringValue", false),
   QUOTIENT("a quotient that is rounded in each event", true),
   WHOLE_QUOTIENT("a quotient of whole constants beside an aggregate", true),
-  ZERO_QUOTIENT("a quotient of whole constants that is 0", true),
+  LOOSE_NAME("a name that SQL does not allow there", true),
   TYPED_NULL("a NULL that gives a column of a UNION ALL its scale", true),
   CONSTANT_SUM("a filtered SUM of a constant", true),
   IGNORED_VIEW("a view that is joined or defined twice", true),
-  TABLE_NUMBER("a table whose CSV has an unclear number or time", true);
+  TABLE_NUMBER("a table whose CSV has an unclear number or time", true),
+  /** Only for one window: see {@link Job#withMisreadPanes}. */
+  PANES("some of the window's events", true);
 
   private final String words;
   private final boolean isInFormat;
@@ -30,11 +32,6 @@ public enum Misreading {
   /** Whether those formats' {@link JobFileRules} still have it, so that their records open. */
   public boolean isInFormat() {
     return isInFormat;
-  }
-
-  /** Whether a file with it is now refused, so that only a person can end it. */
-  public boolean needsNewFile() {
-    return this == ZERO_QUOTIENT || this == IGNORED_VIEW || this == TABLE_NUMBER;
   }
 
   @Override

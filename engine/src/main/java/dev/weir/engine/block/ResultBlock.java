@@ -4,6 +4,7 @@ import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.ResultRows;
@@ -108,14 +109,16 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
   /** Whether it has a query's columns, and bounds that a merger could have written. */
   public boolean fits(Job job, Query query) {
     return heading.measures.equals(query.columns().stream().map(ResultColumn::name).toList())
-        && outline(heading.groupFields).equals(outline(job.groupFields(query.stated())))
+        && outline(job, heading.groupFields).equals(outline(job, job.groupFields(query.stated())))
         && published.hasOrderedBounds()
         && asCut.stream().allMatch(Rows::hasOrderedBounds);
   }
 
-  private static List<?> outline(List<Field> fields) {
+  /** A build of format 4 could name a union's column after another that has the same values. */
+  private static List<?> outline(Job job, List<Field> fields) {
+    boolean named = job.rules() != JobFileRules.STORED_FORMAT_4;
     return fields.stream()
-        .map(field -> List.of(field.name(), field.type(), field.scale()))
+        .map(field -> List.of(named ? field.name() : "", field.type(), field.scale()))
         .toList();
   }
 

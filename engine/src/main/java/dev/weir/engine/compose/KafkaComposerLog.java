@@ -355,12 +355,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private long sendAll(List<ComposedWindow> windows, ComposerLedger state) {
     JobManifest version = context.history().get().at(state.closedMs() - 1);
-    Job job = context.history().get().job(version);
-    receipts.begin(ResultLayout.of(job, version.format()));
+    receipts.begin(ResultLayout.of(context.history().get().job(version), version.format()));
     writer.send(ledger.recordIn(topics.decisions(), topics.decisionKey(), state.toBytes()));
     Future<RecordMetadata> last = writer.send(ledger.stateRecord(state.toBytes()));
 
     for (ComposedWindow window : windows) {
+      Job job = context.history().get().jobFor(window);
       List<byte[]> records =
           topics.ofRecounts()
               ? ResultParts.composedRecount(job, window)

@@ -409,7 +409,7 @@ final class RecountPublisher implements AutoCloseable {
   void correct(ComposedWindow window) {
     JobHistory history = context.history().get();
     JobManifest version = history.at(window.closeMs() - 1);
-    Records records = ResultParts.composed(history.job(version), window, false)::forEach;
+    Records records = ResultParts.composed(history.jobFor(window), window, false)::forEach;
     writer.begin();
     sendAll(records, topics.corrections(), 0, version);
     writer.commit();

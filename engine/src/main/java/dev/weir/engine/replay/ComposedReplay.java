@@ -148,7 +148,8 @@ final class ComposedReplay {
         listener.replayed(
             startMs,
             0,
-            ResultJson.composed(job, ledger.asFlagged(window), ledger.marksLate(window)));
+            ResultJson.composed(
+                history.jobFor(window), ledger.asFlagged(window), ledger.marksLate(window)));
       }
     }
   }

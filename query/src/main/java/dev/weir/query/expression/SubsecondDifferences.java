@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.TimeFrames;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
@@ -24,10 +25,17 @@ final class SubsecondDifferences implements SqlRexConvertletTable {
   @Override
   public SqlRexConvertlet get(SqlCall call) {
     if (call.getKind() == SqlKind.TIMESTAMP_DIFF
-        && call.operand(0) instanceof SqlIntervalQualifier unit
-        && IN_A_MILLISECOND.containsKey(unit.getStartUnit())) {
-      return (context, same) ->
-          difference(context, same, IN_A_MILLISECOND.get(unit.getStartUnit()));
+        && call.operand(0) instanceof SqlIntervalQualifier written) {
+      TimeUnit unit =
+          TimeFrames.CORE
+              .get(
+                  written.timeFrameName == null
+                      ? written.getStartUnit().name()
+                      : written.timeFrameName)
+              .unit();
+      if (unit != null && IN_A_MILLISECOND.containsKey(unit)) {
+        return (context, same) -> difference(context, same, IN_A_MILLISECOND.get(unit));
+      }
     }
     return StandardConvertletTable.INSTANCE.get(call);
   }

@@ -49,13 +49,10 @@ record ExactOperand(Expression value, RationalFactor factor) {
     int gained =
         scope.compiled(quotient, Condition.NEVER).scale()
             - scope.compiled(dividend, Condition.NEVER).scale();
+    BigDecimal by = scope.decimalOf(quotient.getRightExpression());
     return quotientsIn(dividend, scope).allMatch(each -> keepsAllDigits(each, scope))
-        && SqlParsing.number(SqlParsing.unwrap(quotient.getRightExpression()))
-            .filter(
-                by ->
-                    by.signum() != 0
-                        && BigDecimal.ONE.scaleByPowerOfTen(gained).remainder(by).signum() == 0)
-            .isPresent();
+        && by.signum() != 0
+        && BigDecimal.ONE.scaleByPowerOfTen(gained).remainder(by).signum() == 0;
   }
 
   /** Where it divides by a constant into a decimal, whose type has few digits. */
@@ -121,28 +118,33 @@ record ExactOperand(Expression value, RationalFactor factor) {
   }
 
   private static Optional<ExactOperand> rewrite(Expression wrapped, FieldResolver scope) {
+    return rewrite(wrapped, false, scope);
+  }
+
+  private static Optional<ExactOperand> rewrite(
+      Expression wrapped, boolean inDivisor, FieldResolver scope) {
     Expression expression = SqlParsing.unwrap(wrapped);
     Optional<BigDecimal> constant = SqlParsing.number(expression);
     if (constant.isPresent()) {
       return Optional.of(constant(constant.get()));
     }
     // Integer division is exact, so it is kept here with the remainder that it drops.
-    if (isExact(expression, scope) && !isProductOfConstants(expression, scope)) {
+    if (isExact(expression, scope) && !(inDivisor && isProductOfConstants(expression, scope))) {
       return Optional.of(new ExactOperand(expression, RationalFactor.ONE));
     }
     if (expression instanceof CastExpression cast
         && MeasureTranslator.REAL_TYPE.matcher(cast.getColDataType().toString()).matches()) {
-      return rewrite(cast.getLeftExpression(), scope);
+      return rewrite(cast.getLeftExpression(), inDivisor, scope);
     }
     if (expression instanceof SignedExpression signed && signed.getSign() == '-') {
       return rewrite(signed.getExpression(), scope)
           .map(operand -> exact("-(" + operand.value + ")", operand.factor));
     }
     if (expression instanceof BinaryExpression pair) {
-      return rewrite(pair.getLeftExpression(), scope)
+      return rewrite(pair.getLeftExpression(), inDivisor, scope)
           .flatMap(
               left ->
-                  rewrite(pair.getRightExpression(), scope)
+                  rewrite(pair.getRightExpression(), inDivisor || pair instanceof Division, scope)
                       .flatMap(right -> left.combine(pair.getStringExpression(), right)));
     }
     return expression instanceof NullValue

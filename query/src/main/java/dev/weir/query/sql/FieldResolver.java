@@ -150,7 +150,9 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
     if (inTable >= 0 && whole >= 0 && inTable != whole) {
       schema.note(Misreading.QUALIFIED_NAME);
     }
-    return inTable < 0 || (whole >= 0 && written.matches(NAME)) ? whole : inTable;
+    return inTable < 0 || (whole >= 0 && (written.matches(NAME) || schema.hasLooseNames()))
+        ? whole
+        : inTable;
   }
 
   /** The tables that have a column of this name, which is not qualified. */
@@ -230,10 +232,7 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
     }
     long dividend = valueOf(quotient.getLeftExpression());
     long divisor = valueOf(quotient.getRightExpression());
-    if (divisor == 0
-        || dividend % divisor == 0
-        || !schema.cures(
-            dividend / divisor == 0 ? Misreading.ZERO_QUOTIENT : Misreading.WHOLE_QUOTIENT)) {
+    if (divisor == 0 || dividend % divisor == 0 || !schema.cures(Misreading.WHOLE_QUOTIENT)) {
       return Optional.empty();
     } else if (dividend / divisor == 0) {
       throw new SqlException(
@@ -241,6 +240,11 @@ record FieldResolver(SqlTableSchema schema, String table, Relation from, List<Lo
           "Write one with a point, as in 1.0 / 100.");
     }
     return Optional.of(BigDecimal.valueOf(dividend / divisor));
+  }
+
+  /** The value of an exact expression that has no columns. */
+  BigDecimal decimalOf(Expression constant) {
+    return BigDecimal.valueOf(valueOf(constant), compiled(constant, Condition.NEVER).scale());
   }
 
   private long valueOf(Expression constant) {

@@ -49,7 +49,7 @@ public record SqlQuery(
     if (!schema.rules().isBeforeFormat4()) {
       FlinkSyntaxRewriter.refusePrefixedStrings(sql);
     }
-    if (sql.matches("(?is).*TIMESTAMPDIFF\\s*\\(\\s*(MILLI|MICRO|NANO).*")) {
+    if (sql.matches("(?is).*TIMESTAMPDIFF\\s*\\(\\s*(SQL_TSI_)?(MILLI|MICRO|NANO|FRAC).*")) {
       schema.note(Misreading.SUBSECOND_DIFFERENCE);
     }
     TopNTranslator.checkOverCalls(select);

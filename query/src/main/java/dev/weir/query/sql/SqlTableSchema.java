@@ -15,6 +15,7 @@ import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,7 @@ public final class SqlTableSchema {
   private final List<LookupTable> tables;
   private final JobFileRules rules;
   private final Map<String, Set<Misreading>> misreadings = new HashMap<>();
+  private final Set<String> looselyNamed = new HashSet<>();
   private String query = "";
   private boolean needsWindow = true;
 
@@ -183,6 +185,23 @@ public final class SqlTableSchema {
   /** Says whose the fields are that will be added from now on. */
   public void beginQuery(String name) {
     query = name;
+    if (hasLooseNames()) {
+      note(Misreading.LOOSE_NAME);
+    }
+  }
+
+  /** The query being translated, or null before the first. */
+  public String query() {
+    return query;
+  }
+
+  /** Has these queries' names resolved as up to format 4, which took some that SQL does not. */
+  public void loosenNames(Set<String> queries) {
+    looselyNamed.addAll(queries);
+  }
+
+  boolean hasLooseNames() {
+    return looselyNamed.contains(query);
   }
 
   /** Says of the query being translated that earlier builds gave it another meaning. */

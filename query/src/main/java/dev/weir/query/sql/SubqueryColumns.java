@@ -75,7 +75,13 @@ final class SubqueryColumns {
     if (own.isPresent()) {
       return own.get().getExpression();
     }
-    Column passed = isSubquery ? throughStar(column) : column;
+    Column passed = column;
+    if (scope.schema().hasLooseNames()) {
+      boolean isKept = scope.hasTable(alias) || name.equals(SqlParsing.unquote(column.toString()));
+      passed = isKept ? column : new Column(column.getColumnName());
+    } else if (isSubquery) {
+      passed = throughStar(column);
+    }
     if ((passesAll && scope.find(passed.toString()) >= 0)
         || (addsWindow && WindowCall.isEdge(column))) {
       return passed;
@@ -101,6 +107,10 @@ final class SubqueryColumns {
             : QUALIFIER.matcher(column.toString()).replaceFirst("");
     List<String> owners = scope.tablesWith(name);
     List<String> starred = owners.stream().filter(this::passesAllOf).toList();
+    if (starred.size() > 1 && starred.get(0).equals(alias) && !written.equals(column.toString())) {
+      return column; // It is the first of that name, whether the alias means the table or the
+      // subquery.
+    }
     boolean isUnclear =
         owners.size() > 1
             || (name.contains(".") && scope.hasTable(name.substring(0, name.indexOf('.'))));

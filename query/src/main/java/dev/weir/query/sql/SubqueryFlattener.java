@@ -30,6 +30,7 @@ import net.sf.jsqlparser.statement.select.TableFunction;
 final class SubqueryFlattener {
 
   private final SqlTableSchema schema;
+  private final LooseViews looseViews = new LooseViews();
 
   SubqueryFlattener(SqlTableSchema schema) {
     this.schema = schema;
@@ -38,6 +39,7 @@ final class SubqueryFlattener {
   FlatSelect flatten(PlainSelect select, Views outer) {
     refuseOtherClauses(select);
     Views views = outer.plus(orEmpty(select.getWithItemsList()), schema);
+    looseViews.addAll(orEmpty(select.getWithItemsList()));
     FromItem from = select.getFromItem();
     Function window = windowIn(from);
     List<Expression> arguments = window == null ? List.of() : WindowCall.tableArguments(window);
@@ -93,7 +95,10 @@ final class SubqueryFlattener {
     Views.View view =
         source instanceof ParenthesedSelect own
             ? new Views.View(own, views)
-            : views.find(nameOf(source), schema).orElse(null);
+            : (schema.hasLooseNames()
+                    ? looseViews.take(nameOf(source), schema)
+                    : views.find(nameOf(source), schema))
+                .orElse(null);
     ParenthesedSelect subquery = view == null ? null : view.body();
     if (subquery == null && schema.sourceNames().contains(nameOf(source))) {
       FieldResolver scope = LookupJoin.joinAll(schema.scopeOf(nameOf(source), alias), joins);

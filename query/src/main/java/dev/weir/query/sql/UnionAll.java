@@ -3,7 +3,6 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
-import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.JobSource.Value;
 import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SourceChoice;
@@ -141,7 +140,7 @@ final class UnionAll {
   }
 
   private int column(String name, int position) {
-    List<Given> given = branches.stream().map(b -> given(b, b.at(position))).toList();
+    List<Given> given = allGiven(position);
     int scale = given.stream().mapToInt(g -> g.field == null ? 0 : g.field.scale()).max().orElse(0);
     Field column = null;
     Map<Integer, Value> bySource = new TreeMap<>();
@@ -165,11 +164,7 @@ final class UnionAll {
     if (column == null) {
       throw new SqlException(name + " is NULL in every SELECT", "Remove it.");
     }
-    if (column.type() == Field.Type.INTEGER
-        && given.stream()
-            .anyMatch(one -> one.field == null && fractionalType(one.expression).lookingAt())) {
-      schema.note(Misreading.TYPED_NULL);
-    }
+
     column = bySource.containsValue(Value.always(null)) ? column.asOptional() : column;
     int field = schema.addChoice(column.named(name), new SourceChoice(bySource));
     origins.putIfAbsent(field, computed);
@@ -186,19 +181,32 @@ final class UnionAll {
     return SourceTables.spanning(sofar == null ? next : sofar, next);
   }
 
-  private static Given given(Branch branch, Expression written) {
-    Expression expression = written;
-    Expression bare = written instanceof CastExpression cast ? cast.getLeftExpression() : written;
-    if (bare instanceof NullValue) {
-      Matcher type = fractionalType(written);
-      if (!type.lookingAt() || branch.scope.schema().rules() != JobFileRules.CURRENT) {
-        return new Given(null, Value.always(null), written);
+  /** A NULL of a type with a fraction makes a column a decimal, if nothing else does. */
+  private List<Given> allGiven(int position) {
+    List<Given> all = new ArrayList<>();
+    branches.forEach(branch -> all.add(given(branch, branch.at(position))));
+    boolean isDecimal =
+        all.stream().anyMatch(one -> one.field != null && one.field.type() == Field.Type.DECIMAL);
+    for (int i = 0; i < all.size() && !isDecimal; i++) {
+      Matcher type = fractionalType(all.get(i).expression);
+      if (all.get(i).field == null && type.lookingAt() && schema.cures(Misreading.TYPED_NULL)) {
+        String typed =
+            "CAST(NULL AS DECIMAL(18, %s))"
+                .formatted(Objects.requireNonNullElse(type.group("scale"), "1"));
+        all.set(i, typedGiven(branches.get(i), SqlParsing.expression(typed)));
       }
-      expression =
-          SqlParsing.expression(
-              "CAST(NULL AS DECIMAL(18, %s))"
-                  .formatted(Objects.requireNonNullElse(type.group("scale"), "1")));
     }
+    return all;
+  }
+
+  private static Given given(Branch branch, Expression written) {
+    Expression bare = written instanceof CastExpression cast ? cast.getLeftExpression() : written;
+    return bare instanceof NullValue
+        ? new Given(null, Value.always(null), written)
+        : typedGiven(branch, written);
+  }
+
+  private static Given typedGiven(Branch branch, Expression expression) {
     if (!(expression instanceof Column)) {
       Field computed = branch.scope.compiled(expression, branch.rows);
       FieldFormula formula = computed.computation().orElseThrow().formula();

@@ -45,11 +45,11 @@ record Views(Map<String, View> earlier, Map<String, ParenthesedSelect> later) {
     return new Views(defined, later);
   }
 
-  private static String nameOf(WithItem<?> view) {
+  static String nameOf(WithItem<?> view) {
     return SqlParsing.unquote(view.getAliasName());
   }
 
-  private static ParenthesedSelect bodyOf(WithItem<?> view) {
+  static ParenthesedSelect bodyOf(WithItem<?> view) {
     if (view.getWithItemList() == null
         && view.getParenthesedStatement() instanceof ParenthesedSelect body) {
       return body;

@@ -2,6 +2,10 @@ package dev.weir.query.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.QueryMeaning;
+import dev.weir.query.JobFile;
 import java.math.BigDecimal;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -12,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +69,26 @@ class RelationsAgainstDuckDbTest {
     String wins = "{'g':'a','cost':8,'views':0} {'g':'a','cost':6,'views':2}";
 
     assertThat(SmallJobs.bill(SmallJobs.job(JOB, sql), wins)).isEqualTo("a=14,3");
+  }
+
+  @Test
+  void raisingTheFormatChangesOnlyWhatWasMisread() {
+    var random = new RandomRelations(5);
+    Stream<String> chosen =
+        Stream.of(
+            "SELECT g, SUM(CAST(cost AS DOUBLE) * (60 * 60)) FROM wins GROUP BY W, g",
+            "SELECT g, SUM(c) FROM (SELECT g, cost * 0.25 AS c FROM wins UNION ALL SELECT g, CAST(NULL AS DECIMAL(18, 4)) FROM fees) GROUP BY W, g");
+
+    assertThat(Stream.concat(chosen, Stream.generate(random::query).limit(QUERIES)))
+        .allSatisfy(
+            sql -> {
+              Job stored = JobFile.parse(SmallJobs.text(JOB, sql), JobFileRules.ofFormat(4));
+              Job raised = JobFile.parse(SmallJobs.text(JOB, sql));
+              if (stored.misreadings().isEmpty()) {
+                assertThat(QueryMeaning.of(raised, raised.queries().get(0)))
+                    .isEqualTo(QueryMeaning.of(stored, stored.queries().get(0)));
+              }
+            });
   }
 
   private static String orFailure(Supplier<String> answer) {

@@ -361,4 +361,35 @@ class SqlMeaningTest {
     assertThat(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)).misreadings())
         .isNotEmpty();
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      WITH j AS (SELECT * FROM wins e JOIN owners c ON e.g = c.id) SELECT e.status, SUM(cost) FROM j e GROUP BY W, e.status | paid=10 void=100 | false
+      SELECT g, SUM(cost / CAST(100 AS DECIMAL(5, 2))) FROM wins GROUP BY W, g | a=1.1 | false
+      SELECT g, SUM(v.ad.cost) FROM (SELECT * FROM wins) v GROUP BY W, g | a=110 | true
+      WITH fees AS (SELECT g, views, cost FROM fees), wins AS (SELECT g, cost FROM wins) SELECT g, SUM(cost) FROM (SELECT g, views, cost FROM fees UNION ALL SELECT g, views, cost FROM wins) GROUP BY W, g | a=110 | true
+      """)
+  void whatFormat4TookStillOpens(String sql, String rows, boolean isMisread) {
+    Job stored =
+        SourcesTest.numbered(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)));
+
+    assertThat(result(stored, WINS, "")).isEqualTo(rows);
+    assertThat(stored.staysMisread(stored.queries().get(0))).isEqualTo(isMisread);
+    assertThat(stored.misreadings().isEmpty()).isNotEqualTo(isMisread);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SQL_TSI_MICROSECOND, 1500000", "SQL_TSI_SECOND, 1"})
+  void aUnitOfTimeMeansTheSameInAnySpelling(String unit, String difference) {
+    Job job =
+        SmallJobs.job(
+            "topic: w\nfields: {g: {type: text}, t: {type: timestamp}, u: {type: timestamp}}",
+            "SELECT g, SUM(TIMESTAMPDIFF(%s, t, u)) FROM w GROUP BY W, g".formatted(unit));
+
+    assertThat(SmallJobs.bill(job, "{'g':'a','t':1000,'u':2500}")).isEqualTo("a=" + difference);
+  }
 }
