@@ -32,7 +32,7 @@ Every scenario showed what it must. Of all bounds 99.87% held, no result was los
 **`burst` counts again.** Seven windows in a row had 33 to 42% of their events decoded, and all were whole and came within 0.5 s of their close. It sampled, and did not need to skip. `burst-small` did skip, and kept P25, which it broke in the last two runs.
 **`grow-split`** missed no input, where last time sixteen windows did. Both depend on chance, so one run does not prove their fixes.
 
-**The new scenarios broke none of P64 to P69.** Six windows had over 40,000 groups. Readers lent 85,430 events, five windows with a loan were exact, and three lenders were struck. Rollups took in 24 later recounts, and gave the right totals and bills alone.
+**The new scenarios broke none of P64 to P69,** which are now P159, P65, P87, P104, P95 and P115. Six windows had over 40,000 groups. Readers lent 85,430 events, five windows with a loan were exact, and three lenders were struck. Rollups took in 24 later recounts, and gave the right totals and bills alone.
 Under the narrower judge of P59, 50 rows were unknown, each behind a real gap. Runs before a lost row was doubted for its whole outage had about 20.
 
 **Time.** In all, 610 windows were late. P25 had 94 checks, P26 69, P27 8, P28 24 and P29 17, and all held.

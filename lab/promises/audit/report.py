@@ -13,9 +13,18 @@ JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_sketches.ALL, *judge_tim
 MANY_GROUPS = 40_000
 
 
-def promises():
+def promises() -> dict[int, list[str]]:
+    """The cells of each promise's row. The first is its text, and the last says how it is judged."""
     with open(os.path.join(os.path.dirname(os.path.abspath(__file__)), '../../../docs/promises.md')) as page:
-        return {int(number): text for number, text in re.findall(r'^\| P(\d+) \| (.*?) \|', page.read(), re.M)}
+        return {int(number): cells.split(' | ') for number, cells in re.findall(r'^\| P(\d+) \| (.*) \|$', page.read(), re.M)}
+
+
+def judge_under_others(record: Record, verdicts: Verdicts) -> None:
+    for number, (*_, judged) in promises().items():
+        if judged.startswith('Under ') and re.findall('`(.*)`', judged) in ([], [record.name]):
+            for other in map(int, re.findall(r'P(\d+)', judged)):
+                if verdicts.checked[other]:
+                    verdicts.check(number, not verdicts.objections.get(other), f'P{other} broke')
 
 
 def judge(record):
@@ -34,7 +43,8 @@ def judge(record):
     if record.story.get('loans'):
         verdicts.check(65, not wrong, f'{wrong} broke')
     for window in large_windows(record):
-        verdicts.check(64, not wrong and 'too_many_groups' not in window.reasons, f'{window.label} says {sorted(window.reasons)}, and {wrong} broke')
+        verdicts.check(159, not wrong and 'too_many_groups' not in window.reasons, f'{window.label} says {sorted(window.reasons)}, and {wrong} broke')
+    judge_under_others(record, verdicts)
     return verdicts
 
 
@@ -139,7 +149,7 @@ def judge_and_print(folders):
     everything.scenario = 'all together'
     everything.judge_rates()
     print()
-    for number, text in promises().items():
+    for number, (text, *_) in sorted(promises().items()):
         print_verdict(number, text, everything)
     broken = ' '.join(f'P{promise}' for promise in sorted(everything.objections))
     print(f'\nBroken: {broken or "none"}.' + f' Could not judge: {"; ".join(doubts)}.' * bool(doubts))
