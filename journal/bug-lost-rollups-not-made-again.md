@@ -16,3 +16,6 @@ at less than a week is written again at each start. Damage is not found until th
 
 **Tests.** `RollupsIT.quartersAreSavedAgain…`, `LostPartsTest`, and `RollupGapsTest.quartersThatKafkaLost…` and
 `aQuarterThatIsFoundDamaged…`.
+
+Later trials on real processes found nothing more. Both topics of rollups were deleted, trimmed, damaged, and cut short under a killed broker, and a job had only a daily
+query. Each time, totals were exact after the results had gone.

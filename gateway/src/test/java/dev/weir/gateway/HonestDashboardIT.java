@@ -3,7 +3,9 @@ package dev.weir.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.query.JobFile;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -81,6 +83,34 @@ class HonestDashboardIT extends BrowserFixture {
     browser.findElement(By.cssSelector(".budget input")).sendKeys("100");
 
     see(".budget", "unknown since the job was changed");
+  }
+
+  @Test
+  void anExactSumKeepsItsDecimalsAndNoCardIsOfferedThatCannotSplitThePick() {
+    var job =
+        JobFile.parse(
+            """
+            topic: t
+            key: rate|shop
+            fields:
+              rate: {type: decimal, scale: 2}
+              shop: {type: text}
+              price: {type: decimal, scale: 2, min: 0, max: 10000}
+            queries:
+              pacing: {sql: "SELECT rate, SUM(price) AS sales FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND), rate"}
+              shops: {sql: "SELECT shop, SUM(price) AS sales FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND), shop"}
+            """);
+    Log log = new Log(1, Log.START, job);
+    var sales = Map.of("sales", Log.bound(1246.34, 1246.34, 1246.34));
+    served
+        .serve(log.storeOfOwnJob(), Duration.ofMinutes(1))
+        .add(log.window(0, 0).row(Map.of("rate", new BigDecimal("1.50")), sales).commit());
+
+    open("#pick=1.5&compare=2");
+
+    see(".headline strong", "1,246.34");
+    see(".comparison", "1,246.34");
+    assertThat(text("main")).doesNotContain("By shop");
   }
 
   @Test

@@ -28,7 +28,9 @@ export class Breakdowns {
   }
 
   async #refresh() {
-    fill(this.node, await Promise.all(this.view.query.breakdowns.map(field => breakdown(this.view, field, this.#range))));
+    const { job, query, field: picked } = this.view;
+    const splitsThePick = field => !picked || job.queries.some(other => [picked, field].every(each => other.group_by.includes(each)));
+    fill(this.node, await Promise.all(query.breakdowns.filter(splitsThePick).map(field => breakdown(this.view, field, this.#range))));
   }
 }
 

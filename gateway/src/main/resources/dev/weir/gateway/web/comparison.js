@@ -33,7 +33,9 @@ export class Comparison {
     const found = await get(view.path('totals'), this.#question(), view.signal).catch(problem => problem);
     if (range !== this.#range || view.signal.aborted) return;
     if (!found.rows) return void fill(this.#table, element('p.soft', null, found.message));
-    const totals = this.values.map(value => found.rows.find(row => String(row.group[view.field] ?? '') === value));
+    // A row under a name that was not asked for is a number in its own spelling, such as 1.50 for 1.5.
+    const answers = (name, value) => (this.values.includes(name) ? name === value : Number(name) === Number(value));
+    const totals = this.values.map(value => found.rows.find(row => answers(String(row.group[view.field] ?? ''), value)));
     // The largest comes first, as in the CSV.
     const place = i => (totals[i] ? found.rows.indexOf(totals[i]) : found.rows.length);
     fill(this.#note, words.period(view.period.name, summary));

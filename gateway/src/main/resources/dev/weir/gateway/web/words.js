@@ -25,6 +25,7 @@ export const short = name => (name.length > 60 ? `${name.slice(0, 30)}…${name.
 const number = options => new Intl.NumberFormat(undefined, options).format;
 export const whole = number({ maximumFractionDigits: 0 });
 const significant = number({ maximumSignificantDigits: 4 });
+const allDigits = number({ maximumSignificantDigits: 15 });
 const finePercent = number({ style: 'percent', minimumFractionDigits: 2, maximumFractionDigits: 2 });
 
 export const compact = number({ notation: 'compact', maximumSignificantDigits: 3 });
@@ -70,7 +71,7 @@ export function unitOf(measure) {
   }
   if (['count', 'distinct'].includes(measure.kind) && measure.scale === 1) return { full: whole, axis: compact };
   if (measure.field?.endsWith('_micros') && measure.scale === 1) return money;
-  return { full: value => (Math.abs(value) < 1000 ? significant : whole)(value), axis: compact };
+  return { full: value => (Math.abs(value) < 1000 ? significant : whole)(value), axis: compact, exact: ['sum', 'min', 'max'].includes(measure.kind) && allDigits };
 }
 
 /** The lowest double stands for no lower limit. */
@@ -86,7 +87,10 @@ export const isUnknown = (measure, bound) =>
   bound.low !== bound.high && (bound.estimate === null || (measure.kind === 'ratio' && !(arm(bound) <= Math.abs(bound.estimate))));
 
 export const estimate = (measure, bound) =>
-  (isUnknown(measure, bound) ? 'Not known yet' : bound.estimate === null ? '–' : unitOf(measure).full(bound.estimate));
+  (isUnknown(measure, bound) ? 'Not known yet' : bound.estimate === null ? '–' : formatOf(unitOf(measure), bound)(bound.estimate));
+
+/** A figure that is called exact is not rounded. */
+const formatOf = (unit, bound) => (bound.low === bound.high && unit.exact) || unit.full;
 
 /** When figures that are estimates now will be exact. */
 export function whenExact({ recounts }, { exact_by: exactBy }) {
