@@ -2,6 +2,7 @@ package dev.weir.kafka.probe;
 
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.SharedClients;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.log.TopicQuorum;
@@ -28,10 +29,14 @@ public final class TopicLeadersProbe implements AutoCloseable {
   /** By then the broker that a round waits for may have been dropped from the cluster. */
   private static final long ROUND_MS = 1000;
 
+  private static final long TURN_MS = 10;
+
   private final ProbeClient client;
+  private final SharedClients.Lease<SharedRounds> rounds;
 
   public TopicLeadersProbe(KafkaSettings kafka) {
     client = new ProbeClient(kafka);
+    rounds = kafka.sharedWithAllCopies().lease(SharedRounds.SHARED);
   }
 
   ProbeClient client() {
@@ -81,7 +86,7 @@ public final class TopicLeadersProbe implements AutoCloseable {
   private <T> CompletableFuture<T> persist(
       Function<BrokerClient, CompletableFuture<T>> round, Duration patience, String subject) {
     var answer = new CompletableFuture<T>();
-    attempt(round, answer);
+    attempt(subject, System.nanoTime(), round, answer);
     return answer
         .orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS)
         .exceptionallyCompose(
@@ -93,28 +98,42 @@ public final class TopicLeadersProbe implements AutoCloseable {
                         : failure));
   }
 
+  /** A round that is slow is followed by another, but its verdict still counts. */
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome goes to the answer.
   private <T> void attempt(
-      Function<BrokerClient, CompletableFuture<T>> round, CompletableFuture<T> answer) {
+      String subject,
+      long sinceNs,
+      Function<BrokerClient, CompletableFuture<T>> round,
+      CompletableFuture<T> answer) {
     if (answer.isDone()) {
       return;
     }
     client.execute(
-        brokers ->
-            round
-                .apply(brokers)
-                .handle(
-                    (leaders, failure) ->
-                        failure == null
-                            ? answer.complete(leaders)
-                            : !(failure instanceof RetriableException)
-                                && answer.completeExceptionally(failure))
-                .completeOnTimeout(false, ROUND_MS, TimeUnit.MILLISECONDS)
-                .thenRunAsync(() -> attempt(round, answer), ProbeClient.after(RETRY_MS)));
+        brokers -> {
+          var verdict = rounds.get().since(sinceNs, subject, brokers, round);
+          if (verdict.isEmpty()) {
+            ProbeClient.after(TURN_MS).execute(() -> attempt(subject, sinceNs, round, answer));
+            return;
+          }
+          long joinedNs = System.nanoTime();
+          verdict
+              .get()
+              .handle(
+                  (proven, failure) ->
+                      failure == null
+                          ? answer.complete(proven)
+                          : !(failure instanceof RetriableException)
+                              && answer.completeExceptionally(failure))
+              .copy()
+              .completeOnTimeout(false, ROUND_MS, TimeUnit.MILLISECONDS)
+              .thenRunAsync(
+                  () -> attempt(subject, joinedNs, round, answer), ProbeClient.after(RETRY_MS));
+        });
   }
 
   @Override
   public void close() {
+    rounds.close();
     client.close();
   }
 }

@@ -261,6 +261,24 @@ class SplitBrokerTest extends ThreeStubBrokers {
     }
   }
 
+  @Test
+  void slowAnswersCountAndManyCallersShareThem() {
+    try (var quorum = new TopicLeadersProbe(kafka)) {
+      assertThat(quorum.ask(TOPIC, LONG)).succeedsWithin(LONG);
+      Runnable dawdle =
+          () ->
+              new CompletableFuture<Void>()
+                  .completeOnTimeout(null, 1200, TimeUnit.MILLISECONDS)
+                  .join();
+      brokers.forEach(broker -> broker.beforeDescribing = dawdle);
+
+      var answers =
+          IntStream.range(0, 50).mapToObj(any -> quorum.ask(TOPIC, LONG.dividedBy(2))).toList();
+
+      assertThat(answers).allSatisfy(answer -> assertThat(answer).succeedsWithin(LONG));
+    }
+  }
+
   private static Place locate(BrokerClient client) {
     var locator = new WindowStartLocator(client, new Fetcher(client));
     while (true) {
