@@ -191,8 +191,11 @@ public final class CursorGroup {
   /** One that waits behind its partition's first cursor adds to what that must leave time for. */
   private static boolean takesTurn(PartitionCursor cursor, PartitionCursor first) {
     cursor.queuedBehind = 0;
+    cursor.rangesQueued = 0;
     if (first != null && first.windowMs() == cursor.windowMs()) {
       first.queuedBehind += cursor.leftOfWindow();
+      first.rangesQueued++;
+      cursor.timeShare.pace.follow(first.timeShare.pace);
     }
     return first == null;
   }
@@ -257,6 +260,9 @@ public final class CursorGroup {
    * @param fit the share of its quota that its connection can carry in a round
    */
   public Optional<Fetch> next(PartitionCursor cursor, EventBatch ahead, double fit, long nowMs) {
+    if (ahead == null && shedder.mustCutSampleShort(cursor, nowMs)) {
+      cursor.endCircularSample();
+    }
     if (cursor.circularSample() == null) {
       LoadShedder.Turn turn = maySkip ? shedder.plan(cursor, fit, nowMs) : null;
       if (LoadShedder.Turn.WAIT.equals(turn)) {
@@ -325,6 +331,9 @@ public final class CursorGroup {
     }
     EventBatch part = BatchSlice.of(batch, cursor.position(), cursor.stopsAtOffset());
     boolean taken = cursor.take(part, decodesAllOf(cursor), nowMs);
+    if (cursor.position() >= cursor.growth.visibleEnd()) {
+      cursor.timeShare.pace.forget();
+    }
     if (partials.mustBeSent()) {
       partials.sendAll();
     }
@@ -451,7 +460,11 @@ public final class CursorGroup {
         || (nowMs - sentMs > schedule.roundMs() && partials.isAnyFull())
         || wouldDelayClose(schedule.endMs(windowMs), nowMs)
         || ready.stream()
-            .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
+            .anyMatch(
+                c ->
+                    c.hasUnreportedOffsets()
+                        && !c.isInScan()
+                        && isSilent(c, nowMs - Reader.TICK_MS));
   }
 
   /**

@@ -85,6 +85,9 @@ final class LoadShedder {
    */
   private static final double PROVEN_SPEED_WORTH = 1.12;
 
+  /** A last sample takes up to two turns and the close a third, and turns may yet slow further. */
+  private static final int TURNS_TO_FINISH = 5;
+
   private final DeadlineSchedule schedule;
   private final RescueSchedule rescueTimes;
   private final boolean decodesAllItReads;
@@ -331,7 +334,9 @@ final class LoadShedder {
 
   /** Whether a cursor is so far behind that it may have to skip. */
   boolean isBehind(PartitionCursor cursor, long nowMs) {
-    return isSkipping(cursor, nowMs) || lagMs(cursor, nowMs) > slackMs();
+    return isSkipping(cursor, nowMs)
+        || lagMs(cursor, nowMs) > slackMs()
+        || isOutOfTurns(cursor, nowMs);
   }
 
   /** Whether cursors already lag by more than they may at a close, on average. */
@@ -352,6 +357,9 @@ final class LoadShedder {
       // However long the others' turns have taken, it catches up. Only its broker can make it skip.
       long owed = 1 + (long) (quota + lagMs(cursor, nowMs) * cursor.eventsPerSecond() / 1e3);
       return new Turn(owed, owed);
+    }
+    if (isOutOfTurns(cursor, nowMs)) {
+      return lastTurn(cursor, quota, nowMs);
     }
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
@@ -374,6 +382,48 @@ final class LoadShedder {
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
     double length = Math.max(keep * (double) chosen, leastOffsets(cursor, 1, nowMs));
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+  }
+
+  /**
+   * Whether a cursor's turns have become so slow that only a few fit before its partial is due, and
+   * those could not read what is left.
+   */
+  private boolean isOutOfTurns(PartitionCursor cursor, long nowMs) {
+    TurnPace pace = cursor.timeShare.pace;
+    if (pace.turnMs() == 0 || nowMs >= schedule.cutoffMs(cursor.windowMs())) {
+      return false;
+    }
+    double turns = (double) (schedule.sendByMs(cursor.windowMs()) - nowMs) / (double) pace.turnMs();
+    return turns < TURNS_TO_FINISH * (1 + cursor.rangesQueued)
+        && (nowMs >= cursor.windowEndMs() || cursor.knowsWindowEnd())
+        && cursor.leftOfWindow() + cursor.queuedBehind
+            > Math.max(1, turns - 1) * (double) pace.offsetsPerTurn();
+  }
+
+  /** Passes all that is left as one range, with a sample that one fetch can bring. */
+  private Turn lastTurn(PartitionCursor cursor, double quota, long nowMs) {
+    long passable = cursor.passable();
+    if ((double) passable < cursor.leftOfWindow() / 2
+        && cursor.expectsMorePassable()
+        && nowMs - cursor.timeShare.turnMs() < 2 * cursor.timeShare.pace.turnMs()) {
+      cursor.timeShare.awaitInput(nowMs); // The leader's answer would wait behind another batch.
+      return Turn.WAIT;
+    }
+    double length =
+        Math.max(
+            Math.min(quota, (double) cursor.timeShare.pace.offsetsPerTurn()) / 2,
+            LEAST_BATCHES_IF_DEAR * cursor.growth.batchOffsets());
+    long range = Math.max(1, passable);
+    return new Turn(range, Math.min(range, 1 + (long) length));
+  }
+
+  /** Whether the rest of a circular sample would take turns that the rest of the window needs. */
+  boolean mustCutSampleShort(PartitionCursor cursor, long nowMs) {
+    CircularSample sample = cursor.circularSample();
+    return sample != null
+        && !sample.isBarelyBegun()
+        && isOutOfTurns(cursor, nowMs)
+        && sample.rangeTo() < cursor.position() + cursor.passable();
   }
 
   /** Whether a cursor has used up half of the lag that it is allowed at a close. */

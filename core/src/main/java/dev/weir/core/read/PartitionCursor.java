@@ -39,6 +39,9 @@ public final class PartitionCursor {
   /** The offsets in other borrowed ranges of its partition and window, which wait for it. */
   double queuedBehind;
 
+  /** How many such ranges there are. */
+  int rangesQueued;
+
   /** The window at which it took over from a live cursor that was too late, if it did. */
   long succeededAtMs = -1;
 

@@ -23,6 +23,8 @@ final class PartitionReadTimeShare {
   /** A reader that is idle for this share of its time is waiting for brokers. */
   private static final double TELLING_IDLE_SHARE = 0.1;
 
+  final TurnPace pace = new TurnPace();
+
   /** The share of the cursor group's reading time that this cursor is meant to have. */
   double share = 1;
 
@@ -59,6 +61,7 @@ final class PartitionReadTimeShare {
 
   void read(long offsets) {
     readInTurn += offsets;
+    pace.read(offsets);
   }
 
   void skip(long windowMs, long offsets) {
@@ -99,6 +102,7 @@ final class PartitionReadTimeShare {
    * @param leavesMore whether the new turn leaves input behind, and so can show the cursor's speed
    */
   void beginTurn(Round round, boolean leavesMore, long nowMs) {
+    pace.beginTurn(nowMs);
     long intervalMs = nowMs - turnMs;
     if (leftMore && readInTurn == 0 && intervalMs < round.lengthMs()) {
       return; // What it last fetched has yet to be scanned, so the two turns count as one.
@@ -129,10 +133,12 @@ final class PartitionReadTimeShare {
    */
   void awaitInput(long nowMs) {
     caughtUpMs = Math.min(caughtUpMs, nowMs);
+    pace.interrupt();
   }
 
   /** Notes that it was made to wait, so that the present turn does not count against it. */
   void holdBack() {
     leftMore = false;
+    pace.interrupt();
   }
 }

@@ -316,7 +316,13 @@ public final class Reader {
     holdBacklog();
     double roundMs = (double) schedule.roundMs();
     long helpedMs = helping.windowMs(nowMs);
-    helping.choose(helpedMs != Long.MAX_VALUE && isOwnFirst(helpedMs, nowMs), nowMs);
+    helping.choose(
+        helpedMs != Long.MAX_VALUE && isOwnFirst(helpedMs, nowMs),
+        !helping.isIdle() && isClosing(helpedMs, nowMs),
+        nowMs);
+    if (helpedMs != Long.MAX_VALUE) {
+      helping.expectPaceOf(live);
+    }
     boolean isHelpStuck = helping.isStuck(nowMs);
     boolean hasBegun = nowMs >= beginMs;
     live.choose(
@@ -326,6 +332,14 @@ public final class Reader {
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     lateWindows.choose(isSpare, helpedMs, nowMs);
+  }
+
+  /** Whether it has yet to finish its part of a window that has ended, and can still be on time. */
+  private boolean isClosing(long helpedMs, long nowMs) {
+    long windowMs = rescueTimes.window(nowMs);
+    return nowMs >= schedule.endMs(windowMs)
+        && (helpedMs == windowMs
+            || live.cursors().stream().anyMatch(c -> c.windowMs() == windowMs && c.backlog() > 0));
   }
 
   /** While a window is open, a reader helps only in its spare time. */

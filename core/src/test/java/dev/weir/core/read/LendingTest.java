@@ -85,9 +85,9 @@ class LendingTest {
     LentRange withdrawn = own.lend(10);
     LentRange kept = sent(own.lend(10));
     partials.clear();
-    List<PartitionCursor> cursors = borrow(withdrawn, kept);
-    Delivery.to(helper, cursors.get(0), List.of(block(10, 15, window(0) + 1)), NOW_MS);
-    Delivery.to(helper, cursors.get(1), List.of(block(20, 25, window(0) + 2)), NOW_MS);
+    List<PartitionCursor> cursors = borrow(kept, withdrawn); // In this order they share no cursor.
+    Delivery.to(helper, cursors.get(1), List.of(block(10, 15, window(0) + 1)), NOW_MS);
+    Delivery.to(helper, cursors.get(0), List.of(block(20, 25, window(0) + 2)), NOW_MS);
 
     Delivery.to(helper, borrow(kept).get(0), List.of(THIRD), NOW_MS);
 
@@ -99,6 +99,63 @@ class LendingTest {
                   .containsExactly(new OffsetSpan(0, 20, 30, false, false, false));
               assertThat(partial.counts().events()).isEqualTo(10);
             });
+  }
+
+  @Test
+  void adjoiningRangesShareACursorThatOutlastsTheFirstOfThem() {
+    LentRange first = own.lend(10);
+    LentRange second = sent(own.lend(10));
+    PartitionCursor shared = borrow(first, second).get(0);
+    Delivery.to(helper, shared, List.of(SECOND, block(20, 22, window(0) + 2)), NOW_MS);
+    helper.cursorGroups().get(BORROWED).sendAll();
+    assertThat(helper.takeBorrowedProgress())
+        .extracting(LentRange::offsets)
+        .containsExactly(0L, 8L);
+
+    assertThat(borrow(second)).containsExactly(shared);
+    Delivery.to(helper, shared, List.of(THIRD), NOW_MS);
+
+    assertThat(helper.takeBorrowedProgress()).extracting(LentRange::offsets).containsExactly(0L);
+  }
+
+  @Test
+  void theRangesOnEitherSideOfAWithdrawnOneGoOnFromWhatWasSent() {
+    LentRange before = own.lend(10);
+    LentRange withdrawn = own.lend(5);
+    LentRange after = sent(own.lend(5));
+    partials.clear();
+    PartitionCursor shared = borrow(before, withdrawn, after).get(0);
+    Delivery.to(helper, shared, List.of(block(10, 15, window(0) + 1)), NOW_MS);
+    helper.cursorGroups().get(BORROWED).sendAll();
+    Delivery.to(helper, shared, List.of(SECOND, block(20, 22, window(0) + 2)), NOW_MS);
+
+    List<PartitionCursor> cursors = borrow(before, after);
+    Delivery.to(helper, cursors.get(0), List.of(SECOND), NOW_MS);
+    Delivery.to(helper, cursors.get(1), List.of(THIRD), NOW_MS);
+
+    assertThat(partials)
+        .flatExtracting(Partial::spans)
+        .containsExactly(
+            new OffsetSpan(0, 10, 15, false, false, false),
+            new OffsetSpan(0, 15, 20, false, false, false),
+            new OffsetSpan(0, 25, 30, false, false, false));
+    assertThat(partials.stream().mapToLong(partial -> partial.counts().events()).sum())
+        .isEqualTo(15);
+  }
+
+  @Test
+  void aRangeThatMissedItsCutoffWaitsWhileTheNextWindowIsClosing() {
+    CursorGroup borrowed = helper.cursorGroups().get(BORROWED);
+    borrow(sent(own.lend(15)));
+    helper.assign(1, new Checkpoint(window(1), 0, true, window(1)));
+    helper.liveCursors().get(0).sawEnd(1000, window(2) - 2000);
+
+    helper.schedule(window(2) - 2000);
+    assertThat(borrowed.ready()).hasSize(1);
+    helper.schedule(window(2) + 100);
+    assertThat(borrowed.ready()).isEmpty();
+    helper.schedule(window(2) + 2000);
+    assertThat(borrowed.ready()).hasSize(1);
   }
 
   @Test

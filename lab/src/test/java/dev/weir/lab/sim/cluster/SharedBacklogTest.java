@@ -15,7 +15,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulator checks that no offset is counted twice, and replays each result. */
 class SharedBacklogTest {
@@ -73,9 +72,6 @@ class SharedBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: LENDING-2, helpers that slow down at a close leave ranges unread",
-      withExceptions = AssertionError.class)
   void helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread() {
     SimulatedCluster cluster =
         cluster(8000, new CpuCosts(1400, 8000, 16_000, 400, 4, 10_000), 6, 3, 0.35);

@@ -1,0 +1,31 @@
+# Readers whose turns slowed near a close left input unread (LENDING-2, J-57)
+
+Found by the check of promises, in `burst-small --seed 3101`.
+
+**How it showed.** With no fault, small nodes left the end of a window unread, which makes its upper bounds useless.
+
+**Causes.** Each turn near a close was traced, in the simulator and on real nodes of 0.08 cores. The real nodes shared crowded cores, so a turn there took about 0.4 s where it was meant to take 0.1.
+
+| Seen in | What happened | Fix |
+|---|---|---|
+| Both | A reader planned by its mean speed, and so cut the rest of a window into several ranges. Each costs up to two turns, however little it reads | A cursor times its last two turns (`TurnPace`). If under five more fit, and would not read the rest, it passes all of that as one range |
+| Real nodes | After the close it read whole batches, or sampled a short range, while the leader's answer on where the window ends waited behind them | Such a cursor waits for the answer |
+| The simulator | Adjoining borrowed ranges were read one after another, at three turns each, and each began with no idea of the pace | They share a cursor, which starts from the pace of the helper's own |
+| Real nodes | Borrowed ranges that had missed their cutoff took turns from the next two closes | They wait while a window is closing |
+| Real nodes | A long scan made the reader take its broker for silent, so it sent a partial at nearly every tick | A cursor that is being scanned for is not silent |
+
+**Result.** In the simulator, two of three readers lose most of their CPU between 1.1 s before a close and 0.2 s after it. These windows missed input:
+
+| CPU left to them | The third reader | Before | With the first, second and fourth fixes | With all |
+|---|---|--:|--:|--:|
+| A fifth | Lends to them | 6 of 20 | 0 of 20 | Not run |
+| A tenth | Lends to them | 18 of 20 | 14 of 20 | 2 of 10 |
+| A tenth | Keeps up | 9 of 20 | 5 of 20 | 0 of 10 |
+
+**Made no difference.** Allowing seven turns, applying the rule before the close, and cutting short a sample that had barely begun.
+
+**Cost.** The end of such a window is sampled more thinly. The width was not measured.
+
+**Left.** A close still takes about three turns, so a reader whose turns take over 0.3 s can miss it. Whether these causes explain the unread tails on whole cores (J-58) is not known.
+
+**Tests.** `SharedBacklogTest.helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread`, which was expected to fail, and three in `LendingTest`. The second and fifth fixes have none of their own.
