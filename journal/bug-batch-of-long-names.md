@@ -10,6 +10,7 @@ Found by an independent trial of long names.
 
 **Cost.** A node's recount walks each batch once more, and unpacks it twice if it holds over about 400 KB. That was not measured.
 
-**What is left.** Names that a lookup or an expression makes several times as long as their events can still overflow a slice.
+**Computed names** can be any number of times as long as their events, and still overflowed a slice. In a job that computes any text, the scan now looks at the room before each event,
+and stops for a new partial. Such a job's recounts take events one at a time. What that costs was not measured.
 
-**Test.** `LargeRecountTest.oneBatchMayHaveMoreBytesOfNamesThanAPartial`.
+**Tests.** `LargeRecountTest.oneBatchMayHaveMoreBytesOfNamesThanAPartial` and `namesMayBeFarLongerThanTheirEvents`.

@@ -34,6 +34,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
    */
   private final int sliceOffsets;
 
+  /** Whether a name can be any number of times as long as its event. */
+  private final boolean computesTexts;
+
   private PartialSizeLimit sizeLimit = new PartialSizeLimit(Integer.MAX_VALUE);
   private BatchScanner scanner;
   private long position;
@@ -65,6 +68,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     long fitting = heapBytes / 3 / BatchScanner.heapBytesOfStratum(setup.compiled());
     sliceOffsets = (int) Math.max(SHORTEST_SLICE, Math.min(LONGEST_SLICE, fitting));
     this.setup = setup;
+    computesTexts =
+        setup.compiled().job().fields().stream()
+            .anyMatch(field -> field.isText() && field.computation().isPresent());
     allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 
@@ -92,8 +98,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   public void take(long windowMs, EventBatch batch) {
     long from = batch.baseOffset();
     for (long to : sliceEnds(batch)) {
-      scan(BatchSlice.of(batch, from, to));
-      from = to;
+      do {
+        from = scan(BatchSlice.of(batch, from, to));
+      } while (from < to);
     }
   }
 
@@ -116,7 +123,8 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     return ends;
   }
 
-  private void scan(EventBatch batch) {
+  /** Gives the offset that it read up to. */
+  private long scan(EventBatch batch) {
     position = batch.baseOffset();
     if (!started) {
       beginSpan();
@@ -126,7 +134,11 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
       finishSpan(false);
       beginSpan();
     }
+    if (computesTexts) {
+      return scanner.readWhileItFits(range.partition(), batch, 3 * sliceOffsets).nextOffset();
+    }
     scanner.read(range.partition(), batch, true);
+    return batch.nextOffset();
   }
 
   @Override

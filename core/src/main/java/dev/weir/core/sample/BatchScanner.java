@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Turns batches of any number of partitions, all in one window, into partials. The partitions share
@@ -170,12 +172,22 @@ public final class BatchScanner {
 
   /** Reads a batch that was certain to be read. */
   public void read(int partition, EventBatch part, boolean decodesAll) {
-    scan(partition, part, decodesAll, null, false);
+    scan(partition, part, decodesAll, null, UnaryOperator.identity());
+  }
+
+  /**
+   * Decodes a batch's events until the partial has used so much room, and at least one of them.
+   *
+   * @return the part that it read
+   */
+  public EventBatch readWhileItFits(int partition, EventBatch part, int mostRoom) {
+    LongPredicate fits = offset -> offset <= part.baseOffset() || roomOfStrata() <= mostRoom;
+    return scan(partition, part, true, null, events -> new EventsWhile(events, fits));
   }
 
   /** Reads a batch of a sampled range, which stays open until {@link #endRange}. */
   public void readInRange(int partition, EventBatch part, boolean decodesAll) {
-    scan(partition, part, decodesAll, openRange(partition), false);
+    scan(partition, part, decodesAll, openRange(partition), UnaryOperator.identity());
   }
 
   /**
@@ -186,7 +198,13 @@ public final class BatchScanner {
    */
   public EventBatch readPromptly(
       int partition, EventBatch part, boolean decodesAll, boolean isInRange) {
-    return scan(partition, part, decodesAll, isInRange ? openRange(partition) : null, true);
+    return scan(
+        partition, part, decodesAll, isInRange ? openRange(partition) : null, BatchScanner::timed);
+  }
+
+  private static EventBatch.Events timed(EventBatch.Events events) {
+    events.limitTimeTo(LONGEST_READ_MS);
+    return events;
   }
 
   private EventsAwaitingWeights openRange(int partition) {
@@ -204,7 +222,7 @@ public final class BatchScanner {
       EventBatch batch,
       boolean affordsAll,
       EventsAwaitingWeights range,
-      boolean mayStop) {
+      UnaryOperator<EventBatch.Events> limit) {
     if (batch.events() == 0) {
       return batch;
     }
@@ -215,10 +233,7 @@ public final class BatchScanner {
     boolean decodesAll = affordsAll || Sources.has(sketchedSources, source);
     decoder.beginSource(source);
     rejects.inspect(partition, batch);
-    EventBatch.Events events = batch.open();
-    if (mayStop) {
-      events.limitTimeTo(LONGEST_READ_MS);
-    }
+    EventBatch.Events events = limit.apply(batch.open());
     decoder.holdUnknownSchemasIn(unknownSchemas);
     decoder.noteSchemasIn(schemas);
     decoder.beginBatch(windowMs, events);

@@ -73,7 +73,7 @@ public interface EventBatch {
 
     /** The same view, ending before an offset. */
     default Events until(long end) {
-      return new BatchSlice.Head(this, end);
+      return new EventsWhile(this, offset -> offset < end);
     }
 
     /**
@@ -82,7 +82,7 @@ public interface EventBatch {
      */
     default void limitTimeTo(long millis) {}
 
-    /** The offset before which it ended for lack of time, or {@link Long#MAX_VALUE}. */
+    /** The offset before which it was stopped, or {@link Long#MAX_VALUE}. */
     default long stoppedAt() {
       return Long.MAX_VALUE;
     }

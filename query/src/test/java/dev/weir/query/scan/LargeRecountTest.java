@@ -124,6 +124,31 @@ class LargeRecountTest {
   }
 
   @Test
+  void namesMayBeFarLongerThanTheirEvents() {
+    Job job =
+        JobFile.parse(
+            """
+        topic: ads
+        fields:
+          campaign: {type: text}
+          cost: {type: integer, min: 0, max: 10}
+        queries:
+          by_name:
+            sql: >
+              SELECT campaign || '%1$s' AS name, SUM(cost) AS spend
+              FROM ads GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign || '%1$s'
+        """
+                .formatted("x".repeat(2000)));
+    scanned = RecountResultBuilder.compiled(job, job.queries());
+    scan(0, campaigns(8000));
+
+    var assembler = new RecountAssembler(scanned, 0, 0, 1_000_000, this::handOver);
+
+    assertThat(spend(assembler.assemble().orElseThrow().result().answers().get(0)).size())
+        .isEqualTo(8000);
+  }
+
+  @Test
   void aFloodOfValuesOutsideTheKeyIsAddedUpAShareAtATime() {
     List<Ad> ads = IntStream.range(0, 5000).mapToObj(n -> new Ad("c" + n % 20, "s" + n)).toList();
     scan(0, ads);
