@@ -245,15 +245,21 @@ class ExpressionFailureTest {
 
   /** Builds that did not check these integers compiled it. */
   @ParameterizedTest
-  @ValueSource(strings = {" + 0", " * 1 - zero + zero"})
-  void aStoredExpressionThatOnlyJustFittedStillRuns(String after) {
-    StringBuilder fee = new StringBuilder("SUM(CASE WHEN big = 0 THEN (0");
+  @ValueSource(
+      strings = {
+        "%s + 0",
+        "%s * 1 - zero + zero",
+        "ABS(%s)",
+        "CASE WHEN big = 40 THEN %s ELSE 1.5 * (1 / (zero - 1)) END"
+      })
+  void aStoredExpressionThatOnlyJustFittedStillRuns(String around) {
+    StringBuilder fee = new StringBuilder("CASE WHEN big = 0 THEN (0");
     for (int i = 0; i < 1170; i++) {
       fee.append(i > 0 && i % 40 == 0 ? ") * 1.5 WHEN big = " + i + " THEN (0" : "");
       fee.append(" + zero * ").append(i + 2);
     }
     String file =
-        file(fee + ") * 1.5 END" + after + ")", "TRUE", "")
+        file("SUM(" + around.formatted(fee + ") * 1.5 END") + ")", "TRUE", "")
             .replace("min: 0}", "min: 0, optional: true}");
 
     Job job = JobFile.parse(file, JobFileRules.ofFormat(3));

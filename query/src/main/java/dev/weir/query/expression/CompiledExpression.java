@@ -129,16 +129,13 @@ final class CompiledExpression implements FieldFormula {
   }
 
   /**
-   * Compiles by itself each operand of a call that needs them all. Their values follow the fields
-   * in the row that the call is given.
+   * Compiles each operand of a call by itself. Their suppliers follow the fields in the row that
+   * the call is given, so one that is not needed is not computed, and cannot fail.
    */
   private static Optional<Function1<Object, Object>> byOperands(
       CalciteExpressionParser translator, RexNode node, List<Field> fields)
       throws CompileException, ReflectiveOperationException {
-    if (!(node instanceof RexCall call)
-        || !(call.isA(SqlKind.BINARY_ARITHMETIC)
-            || call.isA(SqlKind.BINARY_COMPARISON)
-            || call.isA(Set.of(SqlKind.CAST, SqlKind.MINUS_PREFIX, SqlKind.NOT)))) {
+    if (!(node instanceof RexCall call)) {
       return Optional.empty();
     }
     int width = translator.rowType.getFieldCount();
@@ -166,7 +163,8 @@ final class CompiledExpression implements FieldFormula {
         row -> {
           Object[] longer = Arrays.copyOf((Object[]) row, width + parts.size());
           for (int i = 0; i < parts.size(); i++) {
-            longer[width + i] = parts.get(i).apply(row);
+            var part = parts.get(i);
+            longer[width + i] = (Supplier<Object>) () -> part.apply(row);
           }
           return whole.apply(longer);
         });
@@ -281,7 +279,8 @@ final class CompiledExpression implements FieldFormula {
                     index < translator.rowType.getFieldCount()
                         ? input(row, index, fields.get(index))
                         : Expressions.convert_(
-                            held(row, index),
+                            Expressions.call(
+                                Expressions.convert_(held(row, index), Supplier.class), "get"),
                             Primitive.box(
                                 translator.types.getJavaClass(
                                     rowType.getFieldList().get(index).getType()))),
