@@ -12,13 +12,11 @@ import dev.weir.core.recount.BillShortfalls;
 import dev.weir.engine.adhoc.AdHocInput;
 import dev.weir.engine.adhoc.JobEvidence;
 import dev.weir.engine.adhoc.RoundReaders;
-import dev.weir.engine.table.RowsOfThePast;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.table.FollowedTable;
-import dev.weir.query.table.RowsOfPanes;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -133,11 +131,8 @@ final class QueryCommand implements Callable<Integer> {
     try (Admin admin = ProvenAdmin.of(kafka);
         TableTrial tables = new TableTrial(kafka, job)) {
       AdHocInput input = new AdHocInput(kafka, admin, job);
+      AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs);
       JobEvidence evidence = new JobEvidence(kafka, admin, job);
-      long paneMs = FollowedTable.of(job).isEmpty() ? 0 : evidence.paneMs();
-      AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs, paneMs);
-      var rows = new RowsOfThePast(kafka, job, (table, any) -> tables.rowsOf(table));
-      RowsOfPanes.offer(job.namespace(), rows);
       if (!acceptsDeletion) {
         evidence.whyNotWhole(query.openMs(), query.closeMs()).ifPresent(QueryCommand::refuse);
       }
@@ -153,11 +148,8 @@ final class QueryCommand implements Callable<Integer> {
       }
       BillShortfalls shortfalls = judge(answer, evidence, job.tolerance());
       explainRange(query, input, reading.located());
-      for (String table : rows.unrecorded()) {
-        note(
-            "Table "
-                + table
-                + " has the rows that it has now wherever no job has recorded those that it had.");
+      if (!tables.report().isEmpty()) {
+        note("Tables that follow a topic have the rows that they have now, for all of the range.");
       }
 
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);

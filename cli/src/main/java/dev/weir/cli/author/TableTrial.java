@@ -7,7 +7,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
-import dev.weir.query.table.TableRows;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,11 +28,7 @@ public final class TableTrial implements AutoCloseable {
   public TableTrial(KafkaSettings kafka, Job job) {
     this.kafka = kafka;
     FollowedTable.of(job).forEach(table -> describe(snapshotOf(table)));
-    offer = RowsOfPanes.offer(job.namespace(), (table, paneMs) -> rowsOf(table));
-  }
-
-  public TableRows rowsOf(FollowedTable table) {
-    return snapshotOf(table).rows();
+    offer = RowsOfPanes.offer(job.namespace(), (table, paneMs) -> snapshotOf(table).rows());
   }
 
   private TableSnapshot snapshotOf(FollowedTable table) {

@@ -79,7 +79,9 @@ public final class RoundSums {
   public void begin(OffsetStretch next, boolean isStampedByBrokers) {
     block = next;
     offsets += next.length();
-    times = new PaneRuns.Times(query.openMs(), query.closeMs(), query.paneMs(), isStampedByBrokers);
+    times =
+        new PaneRuns.Times(
+            query.openMs(), query.closeMs(), query.job().windowLengthMs(), isStampedByBrokers);
     totals.beginPartition(next.partition());
   }
 

@@ -16,7 +16,6 @@ import dev.weir.core.recount.ExactGroup;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sketch.Sketch;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -58,26 +57,16 @@ public final class AdHocQuery {
   private final Optional<BilledWindows> windows;
 
   private final boolean isOfRest;
-  private final long paneMs;
 
   public AdHocQuery(Job job, long fromMs, long toMs) {
-    this(job, fromMs, toMs, 0);
+    this(job, fromMs, toMs, false);
   }
 
-  /** The same beside a running job, whose panes are multiples of a length. */
-  public AdHocQuery(Job job, long fromMs, long toMs, long jobsPaneMs) {
-    this(job, fromMs, toMs, jobsPaneMs, false);
-  }
-
-  private AdHocQuery(Job job, long fromMs, long toMs, long jobsPaneMs, boolean isOfRest) {
+  private AdHocQuery(Job job, long fromMs, long toMs, boolean isOfRest) {
     this.isOfRest = isOfRest;
     compiled = new CompiledJob(job);
     version = new QueryVersion(job, job.queries().get(0));
     composition = version.composition();
-    paneMs =
-        BigInteger.valueOf(job.windowLengthMs())
-            .gcd(BigInteger.valueOf(composition.eventTime().isPresent() ? 0 : jobsPaneMs))
-            .longValue();
     columns = new BilledColumns(version, List.of());
     sums = columns.sumsIn(version).orElseThrow();
     range = new Period(fromMs, toMs, any -> true);
@@ -100,12 +89,7 @@ public final class AdHocQuery {
   public Optional<AdHocQuery> ofRestOfLog() {
     return composition
         .eventTime()
-        .map(any -> new AdHocQuery(job(), range.fromMs(), range.toMs(), 0, true));
-  }
-
-  /** How long the panes are in which events are decoded. In event time they are the query's own. */
-  public long paneMs() {
-    return paneMs;
+        .map(any -> new AdHocQuery(job(), range.fromMs(), range.toMs(), true));
   }
 
   /** Whether it matters in which pane of the range an event is. */

@@ -17,7 +17,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
-import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,15 +75,6 @@ public final class JobEvidence {
         .filter(source -> topics.contains(ofJob.get(source)))
         .mapToLong(source -> 1L << source)
         .sum();
-  }
-
-  /** A length that divides all of its panes, or 0. A followed table's rows change between those. */
-  public long paneMs() {
-    return history.stream()
-        .flatMap(its -> its.versions().stream().map(its::outline))
-        .map(job -> BigInteger.valueOf(job.windowLengthMs()))
-        .reduce(BigInteger.ZERO, BigInteger::gcd)
-        .longValue();
   }
 
   /** Says why the log may lack events that came in [fromMs, toMs), if it may. */
