@@ -55,8 +55,8 @@ public final class TableTrial implements AutoCloseable {
                         .replaceAll("\\p{Cntrl}", "?")));
     if (expires(table.topic())) {
       lines.add(
-          "Retention deletes that topic's old records, and their rows with them. Give it"
-              + " cleanup.policy=compact.");
+          "Retention deletes that topic's old records. Nodes keep the rows that they have read,"
+              + " but miss any that expire first. Give it cleanup.policy=compact.");
     }
   }
 

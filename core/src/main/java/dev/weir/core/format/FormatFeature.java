@@ -47,6 +47,9 @@ public enum FormatFeature {
   /** The job topic numbers the partitions of several sources. */
   SEVERAL_SOURCES(4),
 
+  /** One row of a table's history can make all others unknown. */
+  LOSS_OF_EVERY_ROW(5),
+
   /** Partials and results count tombstones, and say which groups had unused events. */
   UNUSED_BY_GROUP(5),
   /** A quotient by a constant is summed unrounded, and a filtered constant as any other value. */

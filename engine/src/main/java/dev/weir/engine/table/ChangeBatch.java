@@ -12,6 +12,8 @@ import java.util.Optional;
 
 /** Changes to some rows, gathered for one step and not yet applied. */
 final class ChangeBatch {
+  private static final int OVERFLOW_BYTES = 100_000;
+
   private final TableRows rows;
   private final List<RowChange> changes = new ArrayList<>();
   private final Map<ByteBuffer, Integer> placeByKey = new HashMap<>();
@@ -80,6 +82,11 @@ final class ChangeBatch {
 
   boolean hasRoom() {
     return bytesLeft > 0;
+  }
+
+  /** Whether it can take more of some changes that belong in one step. */
+  boolean canOverflow() {
+    return bytesLeft > -OVERFLOW_BYTES;
   }
 
   List<RowChange> changes() {

@@ -54,6 +54,10 @@ final class Inheritance {
     return Optional.empty();
   }
 
+  long freshMs() {
+    return history.source().freshMs();
+  }
+
   /** Where the copy goes on once it has the rows. */
   SourceReach reach() {
     SourceReach its = history.source();

@@ -7,6 +7,7 @@ import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * The rows that may have been changed by records which were removed before anyone copied them.
@@ -28,8 +29,10 @@ final class LostRecords {
 
   private final RowParser parser;
   private final SourceReach before;
+  private final BooleanSupplier mayHaveOlderNodes;
   private final BitSet partitionsWithGaps = new BitSet();
-  private final GroupDictionary unknownRows = new GroupDictionary();
+  private GroupDictionary unknownRows = new GroupDictionary();
+  private final GroupDictionary otherWrittenRows = new GroupDictionary();
   private boolean isEveryRow;
 
   /** Null unless rows are yet to be withdrawn. */
@@ -37,7 +40,8 @@ final class LostRecords {
 
   private int stated;
 
-  LostRecords(RowParser parser, SourceReach before) {
+  LostRecords(RowParser parser, SourceReach before, BooleanSupplier mayHaveOlderNodes) {
+    this.mayHaveOlderNodes = mayHaveOlderNodes;
     this.parser = parser;
     this.before = before;
   }
@@ -62,6 +66,8 @@ final class LostRecords {
     if (partitionsWithGaps.get(partition) && !isEveryRow) {
       unknownRows.add(parser.lost(key, rowBefore));
       isEveryRow = !parser.keysNameRows();
+    } else if (!isEveryRow) {
+      otherWrittenRows.add(parser.lost(key, rowBefore));
     }
   }
 
@@ -71,9 +77,20 @@ final class LostRecords {
     addAnyRow();
   }
 
+  /**
+   * Allows for records that none has displaced. Their keys may have gone on in other partitions.
+   */
+  void addUntracedRecords(int partitions) {
+    addAnyRow();
+    for (int row = 0; partitions > 1 && row < otherWrittenRows.size(); row++) {
+      unknownRows.add(otherWrittenRows.names().copyOf(row));
+    }
+  }
+
   /** Allows for rows that have left no trace, and so may have been those of any event. */
-  void addAnyRow() {
+  private void addAnyRow() {
     unknownRows.add(parser.lostOfAnyJoinKey());
+    isEveryRow |= !parser.keysNameRows();
   }
 
   boolean hasRowsToWithdraw() {
@@ -99,7 +116,7 @@ final class LostRecords {
    */
   void withdraw(long fromMs, ChangeBatch batch) {
     if (toWithdraw.visit(
-        batch.rows(), batch, row -> batch.addIfDifferent(parser.lost(row, fromMs)))) {
+        batch.rows(), batch, row -> batch.addIfDifferent(parser.withdrawn(row, fromMs)))) {
       toWithdraw = null;
     }
     batch.add(new RowChange(OWN_KEY.getBytes(UTF_8), parser.lostOfAnyJoinKey(), fromMs));
@@ -115,10 +132,17 @@ final class LostRecords {
     if (fromMs >= untilMs) {
       return true;
     }
-    int count = isEveryRow ? 1 : unknownRows.size();
+    if (isEveryRow && stated == 0) {
+      unknownRows = new GroupDictionary();
+      unknownRows.add(parser.lostOfEveryJoinKey());
+      if (mayHaveOlderNodes.getAsBoolean()) { // They let that one displace no row.
+        batch.rows().allVersions().forEach(row -> unknownRows.add(parser.lost(null, row)));
+      }
+    }
+    int count = unknownRows.size();
     for (; stated < count && (stated == 0 || batch.hasRoom()); stated++) {
       byte[] key = (OWN_KEY + " " + untilMs + " " + stated).getBytes(UTF_8);
-      byte[] row = isEveryRow ? parser.lostOfEveryJoinKey() : unknownRows.names().copyOf(stated);
+      byte[] row = unknownRows.names().copyOf(stated);
       batch.add(new RowChange(key, row, fromMs));
       batch.add(new RowChange(key, null, untilMs));
     }

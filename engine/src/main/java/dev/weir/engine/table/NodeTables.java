@@ -1,5 +1,6 @@
 package dev.weir.engine.table;
 
+import dev.weir.core.format.FormatFeature;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.InputFindings;
 import dev.weir.engine.InputFindings.TableState;
@@ -58,7 +59,9 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
               context.kafka(),
               topic -> new TopicEndsProbe(context.kafka(), topic),
               context.clock()::nowMs,
-              () -> spareBytes());
+              () -> spareBytes(),
+              () ->
+                  !FormatFeature.LOSS_OF_EVERY_ROW.isIn(context.history().get().latest().format()));
       keeper = new TableKeeper(host, table, () -> schedule, forerunnersOf(table));
       thread = context.start("table", keeper);
       gauge(Metric.TABLE_ROWS, () -> latest().rows());

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -82,6 +84,8 @@ final class TableCopier implements AutoCloseable {
   /** What was lost since it was last fresh, or null. */
   private LostRecords lost;
 
+  private LostStretches unread = new LostStretches();
+
   /** When this very copier was last fresh, or began with no rows; or else 0. */
   private long watchedMs;
 
@@ -94,6 +98,9 @@ final class TableCopier implements AutoCloseable {
 
   /** Null unless its rows are yet to be stated. */
   private Inheritance inheritance;
+
+  /** When the history that it inherits from was last fresh, or else 0. */
+  private final long inheritedMs;
 
   /** Null unless one is under way. */
   private Sweep sweep;
@@ -110,6 +117,11 @@ final class TableCopier implements AutoCloseable {
   // Whether it has been asked to date no more changes, and until when all rows are then unknown.
   private boolean stopsDating;
   private long undatedUntilMs;
+
+  /** Null unless that is yet to be stated. */
+  private LostRecords undated;
+
+  private BooleanSupplier mayHaveOlderNodes = () -> false;
 
   // The batch in hand.
   private ChangeBatch batch;
@@ -151,6 +163,7 @@ final class TableCopier implements AutoCloseable {
     parser = new RowParser(table);
     parser.consult(() -> batch.rows());
     inheritance = inherited.orElse(null);
+    inheritedMs = inherited.map(Inheritance::freshMs).orElse(0L);
     SourceReach from = inherited.map(Inheritance::reach).orElse(reached);
     topicId = from.topicId();
     freshMs = from.freshMs();
@@ -184,6 +197,11 @@ final class TableCopier implements AutoCloseable {
   /** Makes every row unknown until now, so that each key's changes so far take one row's memory. */
   void stopDatingChanges() {
     stopsDating = true;
+  }
+
+  /** Has losses stated so that builds from before format 5 understand them, which takes room. */
+  void speakToOlderNodesWhile(BooleanSupplier condition) {
+    mayHaveOlderNodes = condition;
   }
 
   private List<Long> copied() {
@@ -223,6 +241,8 @@ final class TableCopier implements AutoCloseable {
         inheritance = inheritance.state(parser, batch) ? null : inheritance;
       } else if (stopsDating && undatedUntilMs < earliestMs) {
         doubtEveryRow();
+      } else if (undated != null) {
+        undated = undated.state(earliestMs, undatedUntilMs, batch) ? null : undated;
       } else if (lost != null && lost.isBeingStated()) {
         conclude();
       } else {
@@ -241,10 +261,13 @@ final class TableCopier implements AutoCloseable {
         "The changes that table {} has missed do not fit in this node's heap. Events that joined it"
             + " meanwhile are invalid",
         table.name());
-    var undated = new LostRecords(parser, reach());
+    undated = newLoss();
     undated.addEveryRow();
-    undated.state(earliestMs, latestMs, batch);
     undatedUntilMs = Math.max(earliestMs, latestMs);
+  }
+
+  private LostRecords newLoss() {
+    return new LostRecords(parser, reach(), mayHaveOlderNodes);
   }
 
   private void copy(int mostRecords, long nowMs) {
@@ -252,7 +275,7 @@ final class TableCopier implements AutoCloseable {
       lost.withdraw(earliestMs, batch);
       return;
     }
-    if (records != null) {
+    if (records != null && !isEndingReread()) {
       int left = mostRecords;
       while (left > 0 && batch.hasRoom() && takeNext(nowMs)) {
         left--;
@@ -268,7 +291,7 @@ final class TableCopier implements AutoCloseable {
       begin(new Sweep(/* isOfNewTopic= */ false, /* rereads= */ false));
     } else if (hasReachedEnds() && (sweep == null || endSweep(nowMs))) {
       if (mayHaveMissedTombstone(nowMs)) {
-        lost.addAnyRow();
+        lost.addUntracedRecords(positions.length);
       }
       if (hasLostToTrimming) {
         doubtAbsentRows();
@@ -287,6 +310,11 @@ final class TableCopier implements AutoCloseable {
         table.topic(),
         table.name(),
         LostRecords.TRIMMED_ROWS_KEY);
+  }
+
+  /** No record may come between the rows that it has postponed, or their order would be lost. */
+  private boolean isEndingReread() {
+    return sweep != null && sweep.rereads() && !sweep.isOfNewTopic() && hasReachedEnds();
   }
 
   private boolean needsSweep(long nowMs) {
@@ -310,6 +338,7 @@ final class TableCopier implements AutoCloseable {
       watchedMs = freshMs;
       hasSwept = sweep != null;
       hasLostToTrimming = false;
+      unread = new LostStretches();
       stopsDating = false;
       goal = null;
       failure = null;
@@ -378,7 +407,7 @@ final class TableCopier implements AutoCloseable {
               + " invalid until their rows are written again",
           table.topic(),
           table.name());
-      lost = lost == null ? new LostRecords(parser, reach()) : lost;
+      lost = lost == null ? newLoss() : lost;
       lost.addWholeTopic();
     }
   }
@@ -397,6 +426,13 @@ final class TableCopier implements AutoCloseable {
     offsets = Arrays.copyOf(offsets, Math.max(offsets.length, partitions));
     positions = Arrays.copyOf(sweep == null ? offsets : positions, partitions);
     records = topic.open(leaders, positions);
+    if (sweep != null && sweep.rereads()) {
+      trimmed().forEach(partition -> sweep.gone().add(partition, 0));
+    }
+  }
+
+  private IntStream trimmed() {
+    return IntStream.range(0, positions.length).filter(records::isTrimmed);
   }
 
   private TopicPartition partition(int number) {
@@ -428,6 +464,12 @@ final class TableCopier implements AutoCloseable {
    */
   private void skipTo(int partition, long offset) {
     long from = offsets[partition];
+    if (freshMs == 0
+        && sweep != null
+        && sweep.rereads()
+        && records.mayHaveHadRecord(partition, from, offset, heardEnds.get(partition))) {
+      unread.add(partition, offset);
+    }
     // A compacted topic is full of old gaps, and asking about each would fetch it twice.
     if (freshMs == 0 && partition < firstEnds.size()) {
       from = Math.max(from, firstEnds.get(partition));
@@ -446,7 +488,7 @@ final class TableCopier implements AutoCloseable {
 
   private void loseOffsets(int partition, long from, long to) {
     if (lost == null) {
-      lost = new LostRecords(parser, reach());
+      lost = newLoss();
       LOG.warn(
           "Records of table {} were removed before any node read them, first among offsets {} to"
               + " {} of {}. Events whose rows they may have been are invalid. Keep that topic's"
@@ -457,6 +499,7 @@ final class TableCopier implements AutoCloseable {
           partition(partition));
     }
     lost.addGap(partition);
+    unread.add(partition, to);
     hasLostToTrimming |= records.hasMetDeletion();
   }
 
@@ -489,17 +532,37 @@ final class TableCopier implements AutoCloseable {
       // An old record that cannot be read leaves its row alone, unless an older one has just set
       // it.
       if (isNew(record) || (sweep.rereads() && (!parser.wasUnreadable() || sweep.hasMet(key)))) {
+        boolean isPostponed = postpones(record, change);
         // It waits for the sweep's end, since a later record of its key counts only beside a row.
-        isOldDeletion = !isNew(record) && change.cells() == null;
-        if (!isOldDeletion && batch.add(change)) {
+        isOldDeletion = !isNew(record) && !isPostponed && change.cells() == null;
+        if (isPostponed || (!isOldDeletion && batch.add(change))) {
           noteIfBad(record, key);
         }
       }
     }
     if (sweep != null) {
-      sweep.meet(key, isOldDeletion, nowMs);
+      sweep.meet(record, key, isOldDeletion, positions.length, nowMs);
+      unread.meet(record.partition(), record.offset(), sweep.turn());
     }
     readTo(record.partition(), record.offset() + 1);
+  }
+
+  /** Sets an old record aside if its row may have been made, or doubted, for a later one. */
+  private boolean postpones(ConsumerRecord<byte[], byte[]> record, RowChange change) {
+    if (sweep == null) {
+      return false;
+    }
+    byte[] row = batch.rowOf(change.recordKey());
+    boolean isInOrder = !sweep.isBeforeGoneRecords(record.partition());
+    if (isNew(record) || (isInOrder && !parser.isLost(row))) {
+      sweep.postponed().remove(change.recordKey());
+      return false;
+    }
+    if (isInOrder) {
+      batch.add(new RowChange(change.recordKey(), row, earliestMs)); // It passes its rivals now.
+    }
+    sweep.postponed().put(change, record.value() == null);
+    return true;
   }
 
   /** The time from which a new record holds. */
@@ -541,25 +604,54 @@ final class TableCopier implements AutoCloseable {
     // Nothing says when, in an absence, the old rows that a new topic lacks were to go.
     boolean wasAway = freshMs > 0 && nowMs - freshMs > WATCHED_WITHIN_MS;
     if (sweep.awaitsRefill(nowMs)) {
-      return !(wasAway && sweep.hasMetRecord()) || sweep.visit(batch, this::delete, this::doubt);
+      return !(wasAway && sweep.hasMetRecord())
+          || sweep.visit(batch, this::delete, this::doubt, row -> {});
+    }
+    boolean hasMissed =
+        hasLostToTrimming
+            || (!unread.isEmpty() && outlastsTombstones(nowMs - Math.max(freshMs, inheritedMs)));
+    boolean byAnyKey = hasLostToTrimming && !parser.keysNameRows();
+    Predicate<byte[]> isReplacedUnread =
+        key -> hasMissed && !sweep.isOfNewTopic() && sweep.mayBeReplaced(key, unread, byAnyKey);
+    if (!sweep
+        .postponed()
+        .state(isReplacedUnread.or(this::mayBeOfGoneRecord), parser, earliestMs, batch)) {
+      return false;
     }
     Consumer<RowChange> unmet = this::delete;
     boolean hadRows = freshMs > 0 || sweep.rereads();
-    if (hadRows && !sweep.isOfNewTopic() && records.isTrimmed()) {
+    if (hadRows && !sweep.isOfNewTopic() && trimmed().findAny().isPresent()) {
       // Retention takes a row's record and leaves the row.
       unmet = mayHaveMissedTombstone(nowMs) ? this::doubt : row -> {};
     }
-    if (sweep.visit(batch, this::delete, unmet)) {
+    Consumer<RowChange> met =
+        row -> {
+          if (isReplacedUnread.test(row.recordKey())) {
+            noteVanished(row);
+            doubt(row);
+          }
+        };
+    if (sweep.visit(batch, this::delete, unmet, met)) {
       LostRecords.endWithdrawal(earliestMs, batch);
       sweep = null;
     }
     return sweep == null;
   }
 
-  private void delete(RowChange row) {
+  private boolean mayBeOfGoneRecord(byte[] key) {
+    boolean isDoubted = parser.isBlank(batch.rowOf(key));
+    return (isDoubted && sweep.mayHaveMoved(key, positions.length))
+        || sweep.mayBeReplaced(key, sweep.gone(), isDoubted && !parser.keysNameRows());
+  }
+
+  private void noteVanished(RowChange row) {
     if (lost != null) {
       lost.addVanished(row);
     }
+  }
+
+  private void delete(RowChange row) {
+    noteVanished(row);
     batch.add(new RowChange(row.recordKey(), null, earliestMs));
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -40,7 +41,8 @@ final class TableKeeper implements WorkerThread.Task {
       KafkaSettings kafka,
       Function<String, TopicEndsProbe> probeOf,
       LongSupplier nowMs,
-      LongSupplier spareBytes) {}
+      LongSupplier spareBytes,
+      BooleanSupplier mayHaveOlderNodes) {}
 
   private final Host host;
   private final FollowedTable table;
@@ -234,8 +236,17 @@ final class TableKeeper implements WorkerThread.Task {
             ? Inheritance.read(host.kafka, forerunners, nowMs)
             : Optional.empty();
     var source = new KafkaTableTopic(host.kafka, host.probeOf.apply(table.topic()), table.topic());
-    return new TableCopier(
-        source, table, history.source(), inheritance, ms -> schedule.get().earliestLike(ms), nowMs);
+    var copier =
+        new TableCopier(
+            source,
+            table,
+            history.source(),
+            inheritance,
+            ms -> schedule.get().earliestLike(ms),
+            nowMs);
+    copier.speakToOlderNodesWhile(
+        () -> host.mayHaveOlderNodes.getAsBoolean() && host.spareBytes.getAsLong() > 2 * bytes);
+    return copier;
   }
 
   private boolean isOverdue(SettlingSchedule times, long nowMs) {

@@ -28,8 +28,8 @@ interface TableTopic extends AutoCloseable {
     /** As {@link OffsetGaps#hasMetDeletion}. */
     boolean hasMetDeletion();
 
-    /** Whether some partition has lost its oldest records to retention, or to an operator. */
-    boolean isTrimmed();
+    /** Whether a partition has lost its oldest records to retention, or to an operator. */
+    boolean isTrimmed(int partition);
 
     @Override
     void close();

@@ -108,8 +108,8 @@ final class TimeOrderedRecords implements TableTopic.Records {
   }
 
   @Override
-  public boolean isTrimmed() {
-    return partitions.stream().anyMatch(partition -> reader.start(partition) > 0);
+  public boolean isTrimmed(int partition) {
+    return reader.start(partitions.get(partition)) > 0;
   }
 
   /** Fetches for the partitions that have no record in hand, and says whether any came. */

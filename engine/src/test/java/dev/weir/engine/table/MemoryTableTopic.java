@@ -11,16 +11,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.utils.Utils;
 
 /** A table's topic with no broker. Tests do the work of Kafka's cleaner and of its retention. */
 final class MemoryTableTopic implements TableTopic {
 
   static final long TOMBSTONE_LIFE_MS = 60_000;
+
+  static final ToIntFunction<String> MURMUR2 =
+      key -> Utils.toPositive(Utils.murmur2(key.getBytes(UTF_8)));
 
   private static final class Log {
     final TreeMap<Long, ConsumerRecord<byte[], byte[]>> records = new TreeMap<>();
@@ -29,6 +35,7 @@ final class MemoryTableTopic implements TableTopic {
   }
 
   private List<Log> logs = new ArrayList<>(List.of(new Log()));
+  ToIntFunction<String> hash = String::hashCode;
   private int id;
   private boolean isDenied;
 
@@ -52,7 +59,7 @@ final class MemoryTableTopic implements TableTopic {
   }
 
   void write(String key, String value, long stampMs) {
-    int partition = key == null ? 0 : Math.floorMod(key.hashCode(), logs.size());
+    int partition = key == null ? 0 : Math.floorMod(hash.applyAsInt(key), logs.size());
     Log log = logs.get(partition);
     var record =
         new ConsumerRecord<>(
@@ -89,10 +96,13 @@ final class MemoryTableTopic implements TableTopic {
   }
 
   void trim(long beforeMs) {
-    for (Log log : logs) {
-      while (!log.records.isEmpty() && log.records.firstEntry().getValue().timestamp() < beforeMs) {
-        log.start = log.records.pollFirstEntry().getKey() + 1;
-      }
+    IntStream.range(0, logs.size()).forEach(partition -> trim(partition, beforeMs));
+  }
+
+  void trim(int partition, long beforeMs) {
+    Log log = logs.get(partition);
+    while (!log.records.isEmpty() && log.records.firstEntry().getValue().timestamp() < beforeMs) {
+      log.start = log.records.pollFirstEntry().getKey() + 1;
     }
   }
 
@@ -165,8 +175,8 @@ final class MemoryTableTopic implements TableTopic {
     }
 
     @Override
-    public boolean isTrimmed() {
-      return logs.stream().anyMatch(log -> log.start > 0);
+    public boolean isTrimmed(int partition) {
+      return logs.get(partition).start > 0;
     }
 
     @Override

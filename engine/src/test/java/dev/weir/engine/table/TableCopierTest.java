@@ -4,6 +4,7 @@ import static dev.weir.engine.table.TableSimulation.NO_ROW;
 import static dev.weir.engine.table.TableSimulation.PANE_MS;
 import static dev.weir.engine.table.TableSimulation.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.query.table.RowChange;
@@ -11,11 +12,11 @@ import dev.weir.query.table.RowParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableCopierTest {
 
@@ -125,9 +126,6 @@ class TableCopierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: TABLES-24, an expired tombstone leaves no trace in its row's partition",
-      withExceptions = AssertionError.class)
   void aRowIsNotBelievedIfItsTombstoneInAnotherPartitionExpiredUnread() {
     site.put("a", "a", "acme");
     site.topic.addPartition();
@@ -137,6 +135,88 @@ class TableCopierTest {
     site.topic.compact(site.nowMs);
 
     assertThat(site.ownersOf("a")).doesNotContain("acme");
+  }
+
+  @Test
+  void aRowIsNotBelievedIfALaterRecordInAnotherPartitionExpiredUnread() {
+    site.put("a", "a", "old");
+    site.topic.addPartition();
+    site.settle();
+    site.stop(1000);
+    site.put("a", "a", "new");
+    site.topic.trim(1, Long.MAX_VALUE);
+
+    assertThat(site.ownersOf("a")).containsExactly(UNKNOWN);
+  }
+
+  @Test
+  void ofKeysThatKafkaPlacesOnlyThoseThatHaveMovedAreDoubted() {
+    site.topic.hash = MemoryTableTopic.MURMUR2;
+    site.topic.addPartition();
+    fill(100, "acme");
+    site.topic.addPartition();
+    site.settle();
+    List<String> moved =
+        Stream.of(ids(100)).filter(id -> site.topic.hash.applyAsInt(id) % 3 == 2).toList();
+    site.delete(moved.get(0));
+    site.stop(2 * MemoryTableTopic.TOMBSTONE_LIFE_MS);
+    site.topic.compact(site.nowMs);
+
+    assertThat(site.ownersOf(ids(100)))
+        .isEqualTo(Stream.of(ids(100)).map(id -> moved.contains(id) ? UNKNOWN : "acme").toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readingAgainRestoresNothingThatAnExpiredRecordInAnotherPartitionReplaced(boolean isUpgrade) {
+    site.put("a", "a", "old");
+    site.put("c1", "c", "loser");
+    site.delete("e");
+    site.settle();
+    site.topic.addPartition();
+    site.put("a", "a", "new");
+    site.put("c2", "c", "winner");
+    site.put("e", "e", "back");
+    site.topic.trim(1, site.settle());
+    if (isUpgrade) {
+      site.writeAsOlderBuild(List.of());
+    } else {
+      site.changeColumns();
+    }
+
+    assertThat(site.ownersOf("a", "c", "e")).containsExactly("new", "winner", "back");
+  }
+
+  @Test
+  void aKeyThatStaysInItsPartitionGetsItsNewColumnAndKeepsItsPlaceBehindARival() {
+    site.topic.hash = MemoryTableTopic.MURMUR2;
+    site.topic.addPartition();
+    var byExpiry =
+        Stream.of(ids(60)).collect(partitioningBy(id -> site.topic.hash.applyAsInt(id) % 2 == 0));
+    byExpiry.get(false).forEach(key -> site.put(key, "c", "loser"));
+    site.settle();
+    byExpiry.get(true).forEach(key -> site.put(key, "c", "winner"));
+    site.topic.trim(0, site.settle());
+    site.changeColumns();
+
+    assertThat(site.ownersOf("c")).containsExactly("winner");
+    assertThat(site.history.rows().badRows()).isEqualTo(byExpiry.get(true).size());
+  }
+
+  @Test
+  void besideOlderNodesALossThatMayBeAnyRowsIsStatedForEachJoinKey() {
+    site.mayHaveOlderNodes = true;
+    IntStream.range(0, 50).forEach(row -> site.put("k" + row, "c" + row, "acme"));
+    long paneMs = site.settle() + 5000;
+    site.stop(1000);
+    site.put("k0", "c7", "lost");
+    site.put("k0", "c0", "zeta");
+    site.stop(10_000);
+    site.topic.compact(site.nowMs);
+    site.settle();
+
+    assertThat(ids(50)).allMatch(id -> site.ownerForOlderBuild(id, paneMs).equals(UNKNOWN));
+    assertThat(site.ownersOf("c0", "c7")).containsExactly("zeta", "acme");
   }
 
   static IntStream delaysMs() {

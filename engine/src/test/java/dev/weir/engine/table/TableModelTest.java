@@ -42,10 +42,11 @@ class TableModelTest {
   private TableSimulation site;
   private Loss loss;
   private boolean keysNameRows;
+  private boolean isUneven;
   private int known;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("weir.tableSeeds", 300));
+    return IntStream.range(0, Integer.getInteger("weir.tableSeeds", 600));
   }
 
   @ParameterizedTest
@@ -55,6 +56,10 @@ class TableModelTest {
     loss = Loss.values()[seed % 3];
     keysNameRows = seed % 2 == 0;
     site = new TableSimulation(new StepComposer.Sizes(32 << random.nextInt(5), 200, 1000));
+    isUneven = seed >= 300;
+    if (isUneven && random.nextBoolean()) {
+      site.topic.hash = MemoryTableTopic.MURMUR2;
+    }
     site.onPane = this::check;
     site.settle();
 
@@ -81,15 +86,14 @@ class TableModelTest {
       }
       case 3 -> {
         site.settle();
-        site.topic.trim(site.nowMs - random.nextLong(600_000));
+        trim(600_000);
       }
       case 4 -> {
         site.settle();
         site.changeColumns();
       }
       case 5 -> {
-        // A tombstone that expires unread, in another partition than its row, leaves no trace.
-        if (site.topic.partitions() < 5 && loss != Loss.ANYTHING) {
+        if (site.topic.partitions() < 5) {
           site.topic.addPartition();
         }
       }
@@ -112,7 +116,16 @@ class TableModelTest {
       site.topic.compact(site.nowMs);
     }
     if (loss == Loss.ANYTHING && random.nextInt(4) == 0) {
-      site.topic.trim(site.nowMs - random.nextLong(30_000));
+      trim(30_000);
+    }
+  }
+
+  private void trim(long mostKeptMs) {
+    if (isUneven) {
+      site.topic.trim(
+          random.nextInt(site.topic.partitions()), site.nowMs - random.nextLong(mostKeptMs / 4));
+    } else {
+      site.topic.trim(site.nowMs - random.nextLong(mostKeptMs));
     }
   }
 

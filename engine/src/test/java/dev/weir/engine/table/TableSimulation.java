@@ -5,11 +5,13 @@ import dev.weir.query.table.FollowedCellFormula;
 import dev.weir.query.table.FollowedRowProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
+import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -45,6 +47,7 @@ final class TableSimulation {
   long nowMs = 1_000_000_000_000L;
   long roomBytes = Long.MAX_VALUE;
   long mostBytes;
+  boolean mayHaveOlderNodes;
 
   /** It is given each pane once, as soon as that is settled. */
   LongConsumer onPane = paneMs -> {};
@@ -144,6 +147,7 @@ final class TableSimulation {
       var copier =
           new TableCopier(
               topic, table, history.source(), inheritance, schedule::earliestLike, nowMs);
+      copier.speakToOlderNodesWhile(() -> mayHaveOlderNodes);
       composer =
           new StepComposer(history, copier, sizes, () -> false, () -> roomBytes - history.bytes());
     }
@@ -160,7 +164,28 @@ final class TableSimulation {
   }
 
   String ownerOf(String id, long paneMs) {
-    TableRows rows = history.rowsAt(paneMs).orElseThrow();
+    return ownerIn(history.rowsAt(paneMs).orElseThrow(), id, paneMs);
+  }
+
+  /** A build of format 4 takes a lost row without a join key for one that displaces no other. */
+  String ownerForOlderBuild(String id, long paneMs) {
+    var rows = new TableRows(table);
+    var parser = new RowParser(table);
+    for (byte[] step : steps) {
+      rows.apply(
+          TableStep.parse(step).orElseThrow().changes().stream()
+              .map(
+                  each ->
+                      Arrays.equals(each.cells(), parser.lostOfEveryJoinKey())
+                          ? new RowChange(
+                              each.recordKey(), parser.lostOfAnyJoinKey(), each.fromMs())
+                          : each)
+              .toList());
+    }
+    return ownerIn(rows, id, paneMs);
+  }
+
+  private String ownerIn(TableRows rows, String id, long paneMs) {
     var probe =
         new FollowedRowProbe(
             table, List.of(0), List.of(0), rows, paneMs, rows.hasRowOfUnknownKey(paneMs));

@@ -119,6 +119,41 @@ public final class RowParser {
     return new RowChange(row.recordKey(), lost(row.recordKey(), row.cells()), fromMs);
   }
 
+  /** The same for a row that its record may restore, which is told by the cells that it keeps. */
+  public RowChange withdrawn(RowChange row, long fromMs) {
+    byte[] cells = row.cells();
+    if (isLost(cells)) {
+      return new RowChange(row.recordKey(), cells, fromMs);
+    }
+    return RowCells.hasBad(keyOf(cells))
+        ? lost(row, fromMs)
+        : new RowChange(row.recordKey(), RowCells.asLost(cells), fromMs);
+  }
+
+  /** Whether there is a row, and it is lost or withdrawn. */
+  public boolean isLost(byte[] row) {
+    return row != null && RowCells.isLost(row, 0);
+  }
+
+  /** Whether it is lost, and not only withdrawn. */
+  public boolean isBlank(byte[] row) {
+    return isLost(row) && Arrays.equals(row, lost(null, row));
+  }
+
+  /**
+   * Whether a build from before format 5 may have made a row of a value that now gives another, or
+   * deletes it. Those builds overlooked deletions, and mistook nulls.
+   */
+  public boolean mayBeMisreadingOf(byte[] row, byte[] reading) {
+    return reading == null
+        || IntStream.range(0, columns.size())
+            .filter(column -> !RowCells.BAD.equals(RowCells.cell(row, 0, column)))
+            .anyMatch(
+                column ->
+                    (RowCells.cell(row, 0, column) == null)
+                        != (RowCells.cell(reading, 0, column) == null));
+  }
+
   /** A row that stands for lost records which may have had any join key that no row has. */
   public byte[] lostOfAnyJoinKey() {
     return RowCells.spell(badCells());
@@ -144,8 +179,8 @@ public final class RowParser {
       boolean hadNoKey =
           Arrays.equals(old.recordKey(), RowCells.project(old.cells(), other.keyColumns()));
       byte[] key = hadNoKey ? keyOf(row) : old.recordKey();
-      return new RowChange(
-          key, areAllLost || RowCells.isLost(old.cells(), 0) ? lost(key, row) : row, 0);
+      var first = new RowChange(key, row, 0);
+      return areAllLost || isLost(old.cells()) ? withdrawn(first, 0) : first;
     };
   }
 
@@ -179,7 +214,7 @@ public final class RowParser {
   }
 
   private void learnFrom(RowChange row) {
-    if (row == null || row.cells() == null || RowCells.hasBad(row.cells())) {
+    if (row == null || row.cells() == null || RowCells.hasBad(row.cells()) || isLost(row.cells())) {
       return;
     }
     String earlier = problem;

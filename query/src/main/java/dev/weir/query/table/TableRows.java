@@ -6,10 +6,12 @@ import dev.weir.core.aggregate.GroupDictionary;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The rows that a table has had, in flat arrays. A <i>version</i> is one row for a span of time.
@@ -164,7 +166,7 @@ public final class TableRows {
   private void count(byte[] row, int sign) {
     if (row != null) {
       int all = rows + sign;
-      int bad = badRows + (RowCells.hasBad(row) ? sign : 0);
+      int bad = badRows + (RowCells.hasBad(row) || RowCells.isLost(row, 0) ? sign : 0);
       rows = all;
       badRows = bad;
     }
@@ -251,6 +253,20 @@ public final class TableRows {
     return version != NONE && version != currentOf(recordKey);
   }
 
+  /** The record keys that hold a row's join key ahead of one, with the foremost last. */
+  public List<byte[]> rivalsAheadOf(byte[] recordKey, byte[] row) {
+    int own = currentOf(recordKey);
+    return findableKeyOf(row).isEmpty()
+        ? List.of()
+        : versionsWithJoinKeyOf(row)
+            .takeWhile(version -> version != own)
+            .sorted()
+            .mapToObj(this::restate)
+            .filter(Objects::nonNull)
+            .map(RowChange::recordKey)
+            .toList();
+  }
+
   /** The latest time from which any change so far holds. */
   public long lastChangeMs() {
     return lastChangeMs;
@@ -259,6 +275,11 @@ public final class TableRows {
   /** They are numbered from 0 in the order in which they came. */
   public int versions() {
     return versions;
+  }
+
+  /** Every row that it has had. */
+  public Stream<byte[]> allVersions() {
+    return IntStream.range(0, versions).mapToObj(this::cellsOf);
   }
 
   /** A version as a change that states it again, or null if it has ended. */
