@@ -235,7 +235,7 @@ class TableKeeperIT {
       byte[] value = "{\"id\":\"%s\",\"owner\":\"second\"}".formatted(id).getBytes(UTF_8);
       KafkaFutures.await(producer.send(new ProducerRecord<>(name, 0, new byte[] {'7'}, value)));
     }
-    deleteBefore(name, 3);
+    compactAway(2);
 
     assertThat(ownersAt(rowsAfterOutage(), "other", 0, 20, LATER))
         .containsExactly("first", UNKNOWN, "first");
