@@ -2,7 +2,6 @@ package dev.weir.cli;
 
 import dev.weir.cli.adhoc.AnswerCsv;
 import dev.weir.cli.adhoc.NarrowingView;
-import dev.weir.cli.author.TableTrial;
 import dev.weir.core.adhoc.AdHocAnswer;
 import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.compose.AdHocQuery;
@@ -12,18 +11,25 @@ import dev.weir.core.recount.BillShortfalls;
 import dev.weir.engine.adhoc.AdHocInput;
 import dev.weir.engine.adhoc.JobEvidence;
 import dev.weir.engine.adhoc.RoundReaders;
+import dev.weir.engine.table.RowsOfTheTime;
+import dev.weir.engine.table.TableSnapshot;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowsOfPanes;
+import dev.weir.query.table.TableRows;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
@@ -95,6 +101,14 @@ final class QueryCommand implements Callable<Integer> {
           "Answer from what the log still holds, even if some of the range was deleted, compacted or lost.")
   private boolean acceptsDeletion;
 
+  // Answers where a table's past is no longer known. Off because an event may then join another row
+  // than it had. Turn it on to sort the past by today's rows. See
+  // journal/bug-query-present-rows.md.
+  @Option(
+      names = "--present-rows",
+      description = "Join the rows that followed tables have now, not those of each event's time.")
+  private boolean joinsPresentRows;
+
   @Mixin private ShortfallOptions shortfallOptions;
 
   @Parameters(paramLabel = "SQL", description = "With no window function, the range is the window.")
@@ -128,11 +142,11 @@ final class QueryCommand implements Callable<Integer> {
     Job job =
         JobFile.parseWith(jobFile == null ? JobFile.defaultText() : JobFile.read(jobFile), sql);
     KafkaSettings kafka = kafkaOptions.connect();
-    try (Admin admin = ProvenAdmin.of(kafka);
-        TableTrial tables = new TableTrial(kafka, job)) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
       AdHocInput input = new AdHocInput(kafka, admin, job);
-      AdHocQuery query = new AdHocQuery(job.numberedBy(input), fromMs, toMs);
       JobEvidence evidence = new JobEvidence(kafka, admin, job);
+      AdHocQuery query =
+          withTables(new AdHocQuery(job.numberedBy(input), fromMs, toMs), kafka, evidence);
       if (!acceptsDeletion) {
         evidence.whyNotWhole(query.openMs(), query.closeMs()).ifPresent(QueryCommand::refuse);
       }
@@ -148,15 +162,35 @@ final class QueryCommand implements Callable<Integer> {
       }
       BillShortfalls shortfalls = judge(answer, evidence, job.tolerance());
       explainRange(query, input, reading.located());
-      if (!tables.report().isEmpty()) {
-        note("Tables that follow a topic have the rows that they have now, for all of the range.");
-      }
 
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
       explain(query, answer);
       shortfalls.all().forEach(each -> note(each.explanation()));
       return isPrinted ? 0 : 1;
     }
+  }
+
+  /** Gives this process the rows of the tables that follow topics. */
+  private AdHocQuery withTables(AdHocQuery query, KafkaSettings kafka, JobEvidence evidence) {
+    List<FollowedTable> tables = FollowedTable.of(query.job());
+    if (tables.isEmpty()) {
+      return query;
+    }
+    if (joinsPresentRows) {
+      Map<FollowedTable, TableRows> present = new ConcurrentHashMap<>();
+      RowsOfPanes.offer(
+          query.job().namespace(),
+          (table, anyMs) ->
+              present.computeIfAbsent(table, its -> TableSnapshot.take(kafka, its).rows()));
+      note("Tables that follow a topic have the rows that they have now, for all of the range.");
+      return query;
+    }
+    RowsOfTheTime rows = evidence.rowsOf(tables);
+    RowsOfPanes.offer(query.job().namespace(), rows);
+    tables.forEach(table -> rows.find(table, rows.rowsMsOf(query.openMs()))); // It fails early.
+    note(
+        "Events join the rows of their time, and are invalid where those are no longer known. For today's rows, give --present-rows.");
+    return query.joiningAt(rows::rowsMsOf);
   }
 
   private record Reading(AdHocInput.Located located, AdHocAnswer answer) {}

@@ -80,13 +80,14 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   public void beginBatch(long paneStartMs, KafkaRecord inHand) {
     record = inHand;
     members.beginBatch(paneStartMs, inHand);
-    if (paneStartMs != paneMs) {
+    long rowsMs = inHand == null ? paneStartMs : inHand.rowsMs(paneStartMs);
+    if (rowsMs != paneMs) {
       paneMs = Long.MIN_VALUE;
       Map<Object, Object> shared = new HashMap<>();
       for (int field = first; field < formulas.length; field++) {
-        formulas[field] = computations[field].formula().inPane(paneStartMs, shared);
+        formulas[field] = computations[field].formula().inPane(rowsMs, shared);
       }
-      paneMs = paneStartMs;
+      paneMs = rowsMs;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.weir.core.adhoc;
 
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.sample.EventBatch;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Presents some of a batch's events as a series of batches, each of one pane, since a producer may
@@ -13,8 +14,9 @@ final class PaneRuns implements EventBatch, EventBatch.Events {
    * Which timestamps count, and their panes.
    *
    * @param clamps whether a record outside [fromMs, toMs) counts as at its edge, or is passed over
+   * @param rowsMs gives the time whose rows a record joins, which is the same throughout a run
    */
-  record Times(long fromMs, long toMs, long paneMs, boolean clamps) {}
+  record Times(long fromMs, long toMs, long paneMs, boolean clamps, LongUnaryOperator rowsMs) {}
 
   private final EventBatch whole;
   private final Events all;
@@ -27,6 +29,8 @@ final class PaneRuns implements EventBatch, EventBatch.Events {
   private boolean hasEnded;
   private long timeMs;
   private long paneStartMs;
+  private long runMs;
+  private long rowsMs;
 
   PaneRuns(EventBatch whole, OffsetStretch block, Times times) {
     this.whole = whole;
@@ -39,7 +43,14 @@ final class PaneRuns implements EventBatch, EventBatch.Events {
   /** Moves to the next run, once the last has been read to its end. */
   boolean nextRun() {
     paneStartMs = WindowArithmetic.floor(timeMs, times.paneMs());
+    runMs = timeMs;
+    rowsMs = times.rowsMs().applyAsLong(timeMs);
     return !hasEnded;
+  }
+
+  @Override
+  public long rowsMs(long ofPaneMs) {
+    return rowsMs;
   }
 
   long paneStartMs() {
@@ -63,7 +74,10 @@ final class PaneRuns implements EventBatch, EventBatch.Events {
     if (!isAhead && !advance()) {
       return false;
     }
-    isAhead = timeMs < paneStartMs || timeMs >= paneStartMs + times.paneMs();
+    isAhead =
+        timeMs < paneStartMs
+            || timeMs >= paneStartMs + times.paneMs()
+            || (timeMs != runMs && times.rowsMs().applyAsLong(timeMs) != rowsMs);
     return !isAhead;
   }
 

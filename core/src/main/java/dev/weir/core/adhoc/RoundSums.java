@@ -81,7 +81,11 @@ public final class RoundSums {
     offsets += next.length();
     times =
         new PaneRuns.Times(
-            query.openMs(), query.closeMs(), query.job().windowLengthMs(), isStampedByBrokers);
+            query.openMs(),
+            query.closeMs(),
+            query.job().windowLengthMs(),
+            isStampedByBrokers,
+            query.rowsMs());
     totals.beginPartition(next.partition());
   }
 

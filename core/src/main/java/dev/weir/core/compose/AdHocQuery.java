@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -57,12 +58,14 @@ public final class AdHocQuery {
   private final Optional<BilledWindows> windows;
 
   private final boolean isOfRest;
+  private final LongUnaryOperator rowsMs;
 
   public AdHocQuery(Job job, long fromMs, long toMs) {
-    this(job, fromMs, toMs, false);
+    this(job, fromMs, toMs, false, any -> fromMs);
   }
 
-  private AdHocQuery(Job job, long fromMs, long toMs, boolean isOfRest) {
+  private AdHocQuery(Job job, long fromMs, long toMs, boolean isOfRest, LongUnaryOperator rowsMs) {
+    this.rowsMs = rowsMs;
     this.isOfRest = isOfRest;
     compiled = new CompiledJob(job);
     version = new QueryVersion(job, job.queries().get(0));
@@ -89,7 +92,16 @@ public final class AdHocQuery {
   public Optional<AdHocQuery> ofRestOfLog() {
     return composition
         .eventTime()
-        .map(any -> new AdHocQuery(job(), range.fromMs(), range.toMs(), true));
+        .map(any -> new AdHocQuery(job(), range.fromMs(), range.toMs(), true, rowsMs));
+  }
+
+  /** The same, where a function of a record's timestamp gives the time whose rows it joins. */
+  public AdHocQuery joiningAt(LongUnaryOperator otherRowsMs) {
+    return new AdHocQuery(job(), range.fromMs(), range.toMs(), isOfRest, otherRowsMs);
+  }
+
+  public LongUnaryOperator rowsMs() {
+    return rowsMs;
   }
 
   /** Whether it matters in which pane of the range an event is. */

@@ -40,6 +40,11 @@ public interface Decoder {
       return NO_TIMESTAMP;
     }
 
+    /** The time whose rows of followed tables its batch joins. */
+    default long rowsMs(long paneStartMs) {
+      return paneStartMs;
+    }
+
     /** A copy of the value of its last header with a name in UTF-8, or null if there is none. */
     default byte[] header(byte[] name) {
       return null;

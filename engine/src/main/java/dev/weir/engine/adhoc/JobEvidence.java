@@ -12,12 +12,14 @@ import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
 import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.recount.JobTopicRangeReader;
+import dev.weir.engine.table.RowsOfTheTime;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
 import java.util.HashMap;
+import dev.weir.query.table.FollowedTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 public final class JobEvidence {
   private final KafkaSettings kafka;
   private final Admin admin;
+  private final Optional<JobHistory> ofNamespace;
   private final Optional<JobHistory> history;
   private final Set<String> topics;
 
@@ -50,9 +53,8 @@ public final class JobEvidence {
             .filter(source -> Sources.has(read, source))
             .mapToObj(asking.topics()::get)
             .collect(Collectors.toSet());
-    history =
-        historyIn(new TopicNames(asking.namespace()))
-            .filter(its -> sourcesIn(its.outline(its.latest()).topics()) != 0);
+    ofNamespace = historyIn(new TopicNames(asking.namespace()));
+    history = ofNamespace.filter(its -> sourcesIn(its.outline(its.latest()).topics()) != 0);
     history.ifPresent(its -> SchemaArchive.restore(kafka, its));
     asking
         .encoding()
@@ -68,6 +70,10 @@ public final class JobEvidence {
     } catch (AuthorizationException hidden) {
       return Optional.empty();
     }
+  }
+
+  public RowsOfTheTime rowsOf(List<FollowedTable> tables) {
+    return new RowsOfTheTime(kafka, ofNamespace, tables);
   }
 
   private long sourcesIn(List<String> ofJob) {

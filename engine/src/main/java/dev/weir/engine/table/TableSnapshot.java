@@ -21,6 +21,18 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
   private static final long PATIENCE_MS = 15_000;
   private static final int BATCH_BYTES = 1 << 20;
 
+  static void requireRoom(FollowedTable table, TableRows rows) {
+    if (rows.bytes() > Runtime.getRuntime().maxMemory() / 2) {
+      throw new SetupException(
+          "Table %s needs a larger heap, such as WEIR_JAVA_OPTS=-Xmx4g.".formatted(table.name()));
+    }
+  }
+
+  static String lacksTopic(FollowedTable table) {
+    return "There is no topic %s for table %s. Check its name."
+        .formatted(table.topic(), table.name());
+  }
+
   /**
    * Reads the whole topic.
    *
@@ -36,16 +48,11 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
         long before = copier.progress();
         List<RowChange> changes = copier.next(rows, 0, 0, BATCH_BYTES, nowMs);
         rows.apply(changes);
-        if (rows.bytes() > Runtime.getRuntime().maxMemory() / 2) {
-          throw new SetupException(
-              "Table %s needs a larger heap, such as WEIR_JAVA_OPTS=-Xmx4g."
-                  .formatted(table.name()));
-        } else if (before != copier.progress()) {
+        requireRoom(table, rows);
+        if (before != copier.progress()) {
           progressMs = nowMs;
         } else if (copier.isAbsent()) {
-          throw new SetupException(
-              "There is no topic %s for table %s. Check its name."
-                  .formatted(table.topic(), table.name()));
+          throw new SetupException(lacksTopic(table));
         } else if (nowMs - progressMs > PATIENCE_MS) {
           throw new SetupException(
               "Topic %s of table %s cannot be read: %s"

@@ -185,7 +185,7 @@ final class TableSimulation {
     return ownerIn(rows, id, paneMs);
   }
 
-  private String ownerIn(TableRows rows, String id, long paneMs) {
+  String ownerIn(TableRows rows, String id, long paneMs) {
     var probe =
         new FollowedRowProbe(
             table, List.of(0), List.of(0), rows, paneMs, rows.hasRowOfUnknownKey(paneMs));

@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -318,6 +319,52 @@ class FollowedTableIT {
           .until(() -> exactSpend(site).containsKey("a,z"));
       assertThat(byWindow(site, site.topics().recounts()))
           .containsKey(stalledMs - stalledMs % Site.WINDOW_MS);
+    }
+  }
+
+  @Test
+  void aQueryOfThePastJoinsTheRowsOfThatTimeFromTheHistoryOrTheTopicOrIsRefused() throws Exception {
+    try (Site site = new Site(folder, "4s", JOB);
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      site.createInput(1, "LogAppendTime");
+      createTable(site, Map.of("segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+      put(site, producer, "moving", "old");
+      ChildProcess node = site.startNode();
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      site.awaitWindowsPast(KafkaFutures.await(producer.send(event(site, "moving"))).timestamp());
+      put(site, producer, "moving", "new");
+      site.awaitWindowsPast(System.currentTimeMillis() + 2 * Site.WINDOW_MS);
+      long toMs = KafkaFutures.await(producer.send(event(site, "moving"))).timestamp() + 1;
+      site.awaitWindowsPast(toMs);
+      node.stop(Site.PATIENCE);
+      Path own = site.write("own.yaml", site.jobText());
+      Path jobless =
+          site.write("jobless.yaml", site.jobText().replaceFirst("namespace: ", "namespace: no"));
+      String sql =
+          "SELECT advertiser, COUNT(*) AS n FROM %s AS e JOIN campaigns AS c ON e.campaign_id = c.campaign_id GROUP BY advertiser"
+              .formatted(site.input());
+      Function<Path, ChildProcess> query =
+          file -> site.start("query", "--job", file, "--from", fromMs, "--to", toMs, sql);
+
+      assertThat(Site.succeed(query.apply(jobless))).contains("\"old\",1,", "\"new\",1,");
+      awaitCompaction(site, producer);
+      assertThat(Site.succeed(query.apply(own))).contains("\"old\",1,", "\"new\",1,");
+      ChildProcess refused = query.apply(jobless);
+      assertThat(refused.awaitExit(Site.PATIENCE)).isNotZero();
+      assertThat(refused.output()).contains("invalid_input", "--present-rows");
+      assertThat(
+              Site.succeed(
+                  site.start(
+                      "query",
+                      "--present-rows",
+                      "--job",
+                      jobless,
+                      "--from",
+                      fromMs,
+                      "--to",
+                      toMs,
+                      sql)))
+          .contains("\"new\",2,");
     }
   }
 

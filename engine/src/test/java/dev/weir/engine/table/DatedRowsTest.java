@@ -1,0 +1,85 @@
+package dev.weir.engine.table;
+
+import static dev.weir.engine.table.TableSimulation.NO_ROW;
+import static dev.weir.engine.table.TableSimulation.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.query.table.TableRows;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DatedRowsTest {
+
+  private final TableSimulation site = new TableSimulation(StepComposer.Sizes.USUAL);
+  private final long startMs = site.nowMs;
+
+  @Test
+  void eachRecordHoldsFromItsTimestamp() {
+    put(0, "a", "acme");
+    put(10, "a", "bolt");
+    put(10, "b", "zeta");
+    put(20, "a", null);
+
+    assertThat(owners("a", -1, 0, 9, 10, 20))
+        .containsExactly(UNKNOWN, "acme", "acme", "bolt", NO_ROW);
+    assertThat(owners("b", 9, 10)).containsExactly(NO_ROW, "zeta");
+  }
+
+  @Test
+  void rowsThatHaveNeverChangedHoldBeforeTheTopicWasFilled() {
+    put(0, "a", "acme");
+
+    assertThat(owners("a", -100)).containsExactly("acme");
+  }
+
+  @Test
+  void aRowIsUnknownOnlyWhileACompactedRecordMayHaveBeenIts() {
+    put(0, "b", "zeta");
+    put(5, "a", "acme");
+    put(10, "a", "bolt");
+    site.topic.compact(site.nowMs);
+
+    assertThat(owners("a", 7, 10)).containsExactly(UNKNOWN, "bolt");
+    assertThat(owners("b", 7)).containsExactly("zeta");
+    assertThat(owners("c", 7)).containsExactly(NO_ROW);
+  }
+
+  @Test
+  void aKeyWhoseTombstoneHasExpiredMayHaveHadARow() {
+    put(0, "b", "zeta");
+    put(5, "a", "acme");
+    put(10, "a", null);
+    put(200, "c", "bolt");
+    site.topic.compact(site.nowMs);
+
+    assertThat(owners("a", 7, 190)).containsExactly(UNKNOWN, NO_ROW);
+    assertThat(owners("b", 7)).containsExactly("zeta");
+  }
+
+  @Test
+  void aRowWhoseRecordRetentionHasTakenIsUnknown() {
+    put(0, "a", "acme");
+    put(10, "b", "zeta");
+    site.topic.trim(site.nowMs);
+
+    assertThat(owners("a", 5, 20)).containsOnly(UNKNOWN);
+    assertThat(owners("b", 5, 20)).containsExactly(UNKNOWN, "zeta");
+  }
+
+  private void put(int second, String id, String owner) {
+    site.nowMs = startMs + 1000L * second;
+    if (owner == null) {
+      site.delete(id);
+    } else {
+      site.put(id, id, owner);
+    }
+  }
+
+  private List<String> owners(String id, int... seconds) {
+    TableRows rows = DatedRows.read(site.topic, site.table, site.nowMs);
+    return IntStream.of(seconds)
+        .mapToObj(second -> site.ownerIn(rows, id, startMs + 1000L * second))
+        .toList();
+  }
+}
