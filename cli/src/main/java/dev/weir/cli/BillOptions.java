@@ -66,12 +66,22 @@ final class BillOptions {
     long askedFromMs = TimeArguments.parseMs("--from", from);
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
-    JobHistory stored = RunningJobOptions.history(settings, jobOptions.topics());
+    JobHistory stored =
+        MisreadVersions.searched(
+            settings,
+            RunningJobOptions.history(settings, jobOptions.topics()),
+            queryName,
+            askedFromMs,
+            askedToMs);
     var misread = new MisreadVersions(stored, queryName, askedFromMs, askedToMs);
     boolean believesResults = !misread.exist() || accepted.contains(ShortfallCause.MISREAD);
     JobHistory history = believesResults ? stored : misread.readRightly();
     SchemaArchive.restore(settings, history);
-    PastRows.offer(settings, history);
+    if (believesResults) {
+      PastRows.offer(settings, history);
+    } else {
+      PastRows.offerUnlessWrong(settings, history);
+    }
     SchemaArchive.doNotWaitForFormerRegistries(history);
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
     List<ExactTotals> totals =

@@ -185,7 +185,7 @@ final class QueryCommand implements Callable<Integer> {
       note("Tables that follow a topic have the rows that they have now, for all of the range.");
       return query;
     }
-    RowsOfTheTime rows = evidence.rowsOf(tables);
+    RowsOfTheTime rows = evidence.rowsOf(tables, query.openMs(), query.closeMs());
     RowsOfPanes.offer(query.job().namespace(), rows);
     tables.forEach(table -> rows.find(table, rows.rowsMsOf(query.openMs()))); // It fails early.
     note(

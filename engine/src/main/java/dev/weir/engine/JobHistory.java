@@ -14,6 +14,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class JobHistory {
   private final Map<Integer, JobManifest> byNumber;
   private final List<JobManifest> versions;
   private final Set<Integer> finished;
+  private final Set<MisreadMark> marks;
 
   private final ParsedJobs jobs;
 
@@ -56,11 +58,13 @@ public final class JobHistory {
   private JobHistory(
       Map<Integer, JobManifest> byNumber,
       Set<Integer> finished,
+      Set<MisreadMark> marks,
       ParsedJobs jobs,
       InputNumbering numbering) {
     this.numbering = numbering;
     this.byNumber = byNumber;
     this.finished = finished;
+    this.marks = marks;
     this.jobs = jobs;
     versions = Stream.iterate(1, byNumber::containsKey, n -> n + 1).map(byNumber::get).toList();
   }
@@ -112,7 +116,11 @@ public final class JobHistory {
 
   private static JobHistory empty(KafkaSettings kafka, TopicNames topics) {
     return new JobHistory(
-        Map.of(), Set.of(), new ParsedJobs(JobManifest::job), new InputNumbering(kafka, topics));
+        Map.of(),
+        Set.of(),
+        Set.of(),
+        new ParsedJobs(JobManifest::job),
+        new InputNumbering(kafka, topics));
   }
 
   /** This history with one more record of the job topic. */
@@ -131,7 +139,10 @@ public final class JobHistory {
     if (done > 0 && byNumber.containsKey(done + 1)) {
       Set<Integer> more = new HashSet<>(finished);
       more.add(done);
-      return new JobHistory(byNumber, more, jobs, numbering);
+      return new JobHistory(byNumber, more, marks, jobs, numbering);
+    }
+    if (record.has("misread")) {
+      return with(MisreadMark.parse(json).stream().toList());
     }
     if (!record.has("job_file")) {
       numbering.take(json);
@@ -149,7 +160,7 @@ public final class JobHistory {
     Map<Integer, JobManifest> more = new HashMap<>(byNumber);
     more.put(version.jobVersion(), version);
     Optional.ofNullable(version.inputs()).ifPresent(numbering::take);
-    return new JobHistory(more, finished, jobs, numbering);
+    return new JobHistory(more, finished, marks, jobs, numbering);
   }
 
   /**
@@ -165,7 +176,8 @@ public final class JobHistory {
               .formatted(job(first()).namespace()));
     }
     numbering.take(other.numbering);
-    return other.versions.stream().reduce(this, JobHistory::plus, (first, second) -> second);
+    return other.versions.stream()
+        .reduce(with(other.marks), JobHistory::plus, (first, second) -> second);
   }
 
   /**
@@ -193,7 +205,25 @@ public final class JobHistory {
 
   /** The same versions, with their files read in another way. */
   public JobHistory parsedBy(Function<JobManifest, Job> parser) {
-    return new JobHistory(byNumber, finished, new ParsedJobs(parser), numbering);
+    return new JobHistory(byNumber, finished, marks, new ParsedJobs(parser), numbering);
+  }
+
+  /** This history with more marks. */
+  public JobHistory with(Collection<MisreadMark> others) {
+    Set<MisreadMark> more = new HashSet<>(marks);
+    return more.addAll(others)
+        ? new JobHistory(byNumber, finished, Set.copyOf(more), jobs, numbering)
+        : this;
+  }
+
+  public Set<MisreadMark> marks() {
+    return marks;
+  }
+
+  public List<MisreadMark> marksOf(int version, String query) {
+    return marks.stream()
+        .filter(mark -> mark.ofVersion() == version && mark.query().equals(query))
+        .toList();
   }
 
   public InputNumbering numbering() {

@@ -15,9 +15,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds each {@link Misreading} in a job of an earlier format. */
-final class Misreadings {
+public final class Misreadings {
+  private static final Pattern WRAPPER = Pattern.compile("StringValue[\\s>]+(\\w+)");
+
   private Misreadings() {}
 
   /**
@@ -33,7 +40,7 @@ final class Misreadings {
     boolean tablesAreClear = job.rules().isBeforeFormat4() || areTablesClear(file);
     Map<String, Set<Misreading>> byQuery = new HashMap<>();
     for (Query query : job.queries()) {
-      Set<Misreading> found = inValues(job.with(List.of(query), job.labelsPerStratum()));
+      Set<Misreading> found = inValues(job, query);
       found.addAll(inSql.getOrDefault(query.name(), Set.of()));
       if (tablesAreClear) {
         found.remove(Misreading.TABLE_NUMBER);
@@ -54,31 +61,70 @@ final class Misreadings {
     }
   }
 
-  private static Set<Misreading> inValues(Job alone) {
+  private static Set<Misreading> inValues(Job job, Query query) {
     Set<Misreading> found = EnumSet.noneOf(Misreading.class);
-    for (int source = 0; source < alone.sources().count(); source++) {
-      if (!Sources.has(alone.sourcesOf(alone.queries().get(0)), source)) {
-        continue;
-      }
-      Job its = SourceJobs.of(alone, source);
-      for (Field member : new Validity(its).membersReadBy(its.queries().get(0))) {
-        if (!member.isText() && !member.legalNulls().isEmpty()) {
-          found.add(Misreading.NULL_NUMBER);
-        }
-        // Before format 4, empty text is no value in any build.
-        if (member.isText()
-            && member.optional()
-            && !alone.rules().isBeforeFormat4()
-            && hasWrapper(its.encoding())) {
-          found.add(Misreading.EMPTY_WRAPPER);
-        }
-      }
+    if (reads(job, query, (member, any) -> !member.isText() && !member.legalNulls().isEmpty())) {
+      found.add(Misreading.NULL_NUMBER);
+    }
+    if (readsOptionalProtobufText(
+        job,
+        query,
+        (any, encoding) ->
+            encoding.schema().filter(text -> text.contains("StringValue")).isPresent())) {
+      found.add(Misreading.EMPTY_WRAPPER);
+    }
+    if (new Validity(job)
+        .fieldsReadBy(query)
+        .flatMap(field -> field.computation().stream())
+        .anyMatch(each -> each.formula().testsFailure())) {
+      found.add(Misreading.TESTED_FAILURE);
     }
     return found;
   }
 
-  private static boolean hasWrapper(Encoding encoding) {
-    return encoding.kind() == Encoding.Kind.PROTOBUF
-        && encoding.schema().filter(text -> text.contains("StringValue")).isPresent();
+  /** Whether a query has {@link Misreading#EMPTY_WRAPPER} by some schemas of its registries. */
+  public static boolean hasRegisteredWrapper(
+      Job job, Query query, Function<String, Stream<String>> schemasAt) {
+    return readsOptionalProtobufText(
+        job,
+        query,
+        (member, encoding) ->
+            encoding.registry().stream()
+                .flatMap(schemasAt)
+                .flatMap(text -> WRAPPER.matcher(text).results())
+                .anyMatch(
+                    wrapper ->
+                        member.path().stream()
+                            .anyMatch(
+                                part ->
+                                    part.replace("_", "")
+                                        .equalsIgnoreCase(wrapper.group(1).replace("_", "")))));
+  }
+
+  private static boolean readsOptionalProtobufText(
+      Job job, Query query, BiPredicate<Field, Encoding> test) {
+    // Before format 4, empty text is no value in any build.
+    return !job.rules().isBeforeFormat4()
+        && reads(
+            job,
+            query,
+            (member, encoding) ->
+                member.isText()
+                    && member.optional()
+                    && encoding.kind() == Encoding.Kind.PROTOBUF
+                    && test.test(member, encoding));
+  }
+
+  /** Whether a query reads some member of one of its sources. */
+  private static boolean reads(Job job, Query query, BiPredicate<Field, Encoding> test) {
+    Job alone = job.with(List.of(query), job.labelsPerStratum());
+    return IntStream.range(0, alone.sources().count())
+        .filter(source -> Sources.has(alone.sourcesOf(alone.queries().get(0)), source))
+        .mapToObj(source -> SourceJobs.of(alone, source))
+        .anyMatch(
+            its ->
+                new Validity(its)
+                    .membersReadBy(its.queries().get(0)).stream()
+                        .anyMatch(member -> test.test(member, its.encoding())));
   }
 }

@@ -5,28 +5,48 @@ import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.MisreadSearch;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.JobFile;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** The versions within a bill whose results of its query may have a wrong meaning. */
 public final class MisreadVersions {
   private final JobHistory history;
   private final String query;
+  private final long fromMs;
+  private final long toMs;
   private final List<JobManifest> versions;
 
   /** The arguments are those of {@link Bill#of}. */
   public MisreadVersions(JobHistory history, String queryName, long fromMs, long toMs) {
     this.history = history;
+    this.fromMs = fromMs;
+    this.toMs = toMs;
     query = Bill.nameOf(history, queryName, toMs);
     versions =
         history.between(fromMs, toMs).stream().filter(each -> !causesIn(each).isEmpty()).toList();
   }
 
   private Set<Misreading> causesIn(JobManifest version) {
-    return history.outline(version).misreadings().getOrDefault(query, Set.of());
+    Set<Misreading> causes =
+        new TreeSet<>(history.outline(version).misreadings().getOrDefault(query, Set.of()));
+    history.marksOf(version.jobVersion(), query).stream()
+        .filter(mark -> mark.overlaps(fromMs, toMs))
+        .forEach(mark -> causes.add(mark.cause()));
+    return causes;
+  }
+
+  /** A history with the marks that a bill needs, even if no node of this build has run. */
+  public static JobHistory searched(
+      KafkaSettings kafka, JobHistory history, String queryName, long fromMs, long toMs) {
+    var search = new MisreadSearch(kafka, history, Runtime.getRuntime().maxMemory() / 2);
+    return history.with(
+        search.find(history.between(fromMs, toMs), Bill.nameOf(history, queryName, toMs)::equals));
   }
 
   public boolean exist() {

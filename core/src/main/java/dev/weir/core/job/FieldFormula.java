@@ -60,6 +60,11 @@ public interface FieldFormula {
     return this;
   }
 
+  /** Whether it asks if something is null that can only have a value or fail. */
+  default boolean testsFailure() {
+    return false;
+  }
+
   /** Whether it finds an event's row in a table that follows a topic. That row may be unknown. */
   default boolean findsFollowedRow() {
     return false;

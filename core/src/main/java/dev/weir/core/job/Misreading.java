@@ -11,6 +11,8 @@ public enum Misreading {
   SUBSECOND_DIFFERENCE("a TIMESTAMPDIFF in less than seconds", false),
   NULL_NUMBER("a null_if whose number is also a legal value", false),
   EMPTY_WRAPPER("an optional Protobuf StringValue", false),
+  TESTED_FAILURE("IS NULL of an expression that may fail", false),
+  WRONG_ROW("the rows of a followed table", false),
   QUOTIENT("a quotient that is rounded in each event", true),
   WHOLE_QUOTIENT("a quotient of whole constants beside an aggregate", true),
   LOOSE_NAME("a name that SQL does not allow there", true),

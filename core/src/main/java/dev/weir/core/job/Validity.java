@@ -149,10 +149,14 @@ public final class Validity {
     return rules.get(ruleOf(query)).takesEveryEventOf(rules.get(ruleOf(of)));
   }
 
+  /** Those that a query reads, computed or not, with those that they are computed from. */
+  public Stream<Field> fieldsReadBy(Query query) {
+    return rules.get(ruleOf(query)).needed.keySet().stream().map(job.fields()::get);
+  }
+
   /** The fields of events themselves that a query reads, directly or through computed ones. */
   public Set<Field> membersReadBy(Query query) {
-    return rules.get(ruleOf(query)).needed.keySet().stream()
-        .map(job.fields()::get)
+    return fieldsReadBy(query)
         .filter(field -> field.computation().isEmpty())
         .collect(Collectors.toSet());
   }

@@ -8,6 +8,7 @@ import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.MisreadSearch;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
 import dev.weir.engine.loss.InputInspection;
@@ -72,8 +73,17 @@ public final class JobEvidence {
     }
   }
 
-  public RowsOfTheTime rowsOf(List<FollowedTable> tables) {
-    return new RowsOfTheTime(kafka, ofNamespace, tables);
+  /** The rows of some tables for the events that came in [fromMs, toMs). */
+  public RowsOfTheTime rowsOf(List<FollowedTable> tables, long fromMs, long toMs) {
+    long roomBytes = Runtime.getRuntime().maxMemory() / 2;
+    return new RowsOfTheTime(
+        kafka,
+        ofNamespace.map(
+            its ->
+                its.with(
+                    new MisreadSearch(kafka, its, roomBytes)
+                        .find(its.between(fromMs, toMs), any -> true))),
+        tables);
   }
 
   private long sourcesIn(List<String> ofJob) {

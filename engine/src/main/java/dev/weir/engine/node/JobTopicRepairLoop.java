@@ -131,6 +131,9 @@ final class JobTopicRepairLoop {
   private void writeHistory() {
     tables.marks().forEach(mark -> await(context.producer().send(mark)));
     JobHistory history = context.history().get();
+    history
+        .marks()
+        .forEach(mark -> await(context.producer().send(mark.toRecord(context.topics()))));
     if (!history.partitions().isOpen()) {
       await(context.producer().send(InputNumbering.record(context.topics(), history.partitions())));
     }

@@ -148,6 +148,8 @@ public final class Node implements AutoCloseable {
     checks.every(ZoneTrafficMetrics.EVERY_MS, "Checking the brokers' zones", traffic::check);
     history = new JobHistoryFollower(kafka, topics, agreed);
     closers.push(history.follow(failure)::close);
+    var marker = new MisreadMarker(kafka, topics, history);
+    closers.push(new WorkerThread("misread", marker, failure)::abandon);
 
     notes =
         new NoteAndCloseReportSender(
@@ -188,6 +190,9 @@ public final class Node implements AutoCloseable {
           () -> handMade.requireOwn(TopicSpec.named(topics, topics.ofGateways())));
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
+    if (options.roles().contains(Role.GATEWAY)) {
+      marker.awaitFirstTry();
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -46,7 +47,7 @@ final class StartupJobFileHandler implements WorkerThread.Task {
   private final LongSupplier clock;
   private final String jobFile;
   private final JobManifest latestAtStart;
-  private final boolean isMisread;
+  private boolean isMisread;
   private final long startedMs;
   private final Supplier<JobHistory> history;
   private final RollbackVote vote = new RollbackVote();
@@ -99,6 +100,12 @@ final class StartupJobFileHandler implements WorkerThread.Task {
     if (!history.get().latest().equals(latestAtStart)) {
       asksFor = 0;
     }
+    isMisread |=
+        history.get().marks().stream()
+            .anyMatch(
+                mark ->
+                    mark.ofVersion() == latestAtStart.jobVersion()
+                        && mark.toMs() == JobHistory.OPEN_END);
     try {
       if (isNew) {
         change(jobFile, false, known -> known.find(jobFile).isPresent());
@@ -107,7 +114,8 @@ final class StartupJobFileHandler implements WorkerThread.Task {
       } else if (isMisread && !hasChanged(history.get())) {
         change(latestAtStart.jobFile(), latestAtStart.pinned(), this::hasChanged);
       }
-      WorkerThread.rest(asksFor > 0 ? LOOK_MS : Long.MAX_VALUE);
+      boolean mayBeMarked = latestAtStart.rules() != JobFileRules.CURRENT;
+      WorkerThread.rest(asksFor > 0 || mayBeMarked ? LOOK_MS : Long.MAX_VALUE);
     } catch (SetupException | AuthorizationException refusal) {
       if (!obstacle.equals(refusal.getMessage())) {
         obstacle = refusal.getMessage();

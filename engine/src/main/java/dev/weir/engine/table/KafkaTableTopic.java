@@ -5,6 +5,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.kafka.probe.TopicEnds;
 import dev.weir.kafka.probe.TopicEndsProbe;
+import dev.weir.query.table.FollowedTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,10 @@ record KafkaTableTopic(KafkaSettings kafka, TopicEndsProbe probe, String name)
     implements TableTopic {
 
   private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+  static KafkaTableTopic of(KafkaSettings kafka, FollowedTable table) {
+    return new KafkaTableTopic(kafka, new TopicEndsProbe(kafka, table.topic()), table.topic());
+  }
 
   @Override
   public CompletableFuture<TopicEnds> askForEnds() {

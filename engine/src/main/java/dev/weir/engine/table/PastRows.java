@@ -51,7 +51,14 @@ public final class PastRows {
 
   /** Lets this process decode the past events of a job, without a node. */
   public static RowsOfPanes.Offer offer(KafkaSettings kafka, JobHistory history) {
-    return offer(kafka, history, /* guesses= */ false);
+    return offer(kafka, history, /* guesses= */ false, /* isAsNodesSaw= */ true);
+  }
+
+  /**
+   * The same, but where the history is marked as wrong, the rows are those that the topic shows.
+   */
+  public static RowsOfPanes.Offer offerUnlessWrong(KafkaSettings kafka, JobHistory history) {
+    return offer(kafka, history, /* guesses= */ false, /* isAsNodesSaw= */ false);
   }
 
   /**
@@ -59,15 +66,23 @@ public final class PastRows {
    * takes no rows for them. It still throws for a pane whose rows are gone.
    */
   public static RowsOfPanes.Offer offerOrGuess(KafkaSettings kafka, JobHistory history) {
-    return offer(kafka, history, /* guesses= */ true);
+    return offer(kafka, history, /* guesses= */ true, /* isAsNodesSaw= */ true);
   }
 
-  private static RowsOfPanes.Offer offer(KafkaSettings kafka, JobHistory history, boolean guesses) {
+  private static RowsOfPanes.Offer offer(
+      KafkaSettings kafka, JobHistory history, boolean guesses, boolean isAsNodesSaw) {
     Map<String, PastRows> byId = new ConcurrentHashMap<>();
+    Map<String, RowsOfTheTime> instead = new ConcurrentHashMap<>();
     LongSupplier room = () -> Runtime.getRuntime().maxMemory() / 4 / byId.size();
     return RowsOfPanes.offer(
         history.outline(history.latest()).namespace(),
         (table, paneMs) -> {
+          if (!isAsNodesSaw && RowsOfTheTime.isWrong(history, table, paneMs)) {
+            return instead
+                .computeIfAbsent(
+                    table.id(), any -> new RowsOfTheTime(kafka, Optional.empty(), List.of(table)))
+                .find(table, paneMs);
+          }
           PastRows past = byId.computeIfAbsent(table.id(), any -> new PastRows(kafka, table, room));
           return guesses && past.find(paneMs).isEmpty() && !past.isGone(paneMs)
               ? new TableRows(table)

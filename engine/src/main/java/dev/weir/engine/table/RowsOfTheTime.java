@@ -1,10 +1,10 @@
 package dev.weir.engine.table;
 
+import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableRows;
@@ -54,7 +54,9 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
     }
 
     Optional<TableRows> recordedAt(long paneMs) {
-      if (paneMs >= unsettledFromMs || !wasJoinedAt(paneMs)) {
+      if (paneMs >= unsettledFromMs
+          || !wasJoinedAt(paneMs)
+          || isWrong(history.orElseThrow(), table, paneMs)) {
         return Optional.empty();
       }
       try {
@@ -71,8 +73,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
 
     synchronized TableRows dated() {
       if (dated == null) {
-        try (var topic =
-            new KafkaTableTopic(kafka, new TopicEndsProbe(kafka, table.topic()), table.topic())) {
+        try (var topic = KafkaTableTopic.of(kafka, table)) {
           dated = DatedRows.read(topic, table, System.currentTimeMillis());
         } catch (UnknownTopicOrPartitionException e) {
           throw new SetupException(TableSnapshot.lacksTopic(table), e);
@@ -93,6 +94,23 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
     this.kafka = kafka;
     this.history = history;
     tables.forEach(table -> byId.put(table.id(), new Past(table, tables.size())));
+  }
+
+  /** Whether a job's history of a table is marked as wrong in a pane. */
+  static boolean isWrong(JobHistory history, FollowedTable table, long paneMs) {
+    JobManifest version = history.at(paneMs);
+    return history.marks().stream()
+        .filter(
+            mark ->
+                mark.cause() == Misreading.WRONG_ROW
+                    && mark.ofVersion() == version.jobVersion()
+                    && mark.overlaps(paneMs, paneMs + 1))
+        .flatMap(
+            mark ->
+                history.job(version).queries().stream()
+                    .filter(query -> query.name().equals(mark.query())))
+        .flatMap(query -> FollowedTable.joinedBy(history.job(version), query).stream())
+        .anyMatch(joined -> joined.topic().equals(table.topic()));
   }
 
   /**

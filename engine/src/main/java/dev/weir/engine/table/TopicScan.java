@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** One pass over what a table's topic has now. It waits, and may throw a {@code KafkaException}. */
@@ -42,10 +43,9 @@ final class TopicScan implements AutoCloseable {
           .allMatch(p -> records.position(p) >= before.get(p))) {
         return Optional.empty();
       } else if (System.currentTimeMillis() - beganMs > PATIENCE_MS) {
-        throw new TimeoutException(
-            record.isPresent()
-                ? "the registry does not give the schema of a table's row"
-                : "no broker gives a table's records");
+        throw record.isPresent()
+            ? new SerializationException("the registry does not give the schema of a table's row")
+            : new TimeoutException("no broker gives a table's records");
       }
       WorkerThread.rest(5);
     }

@@ -103,7 +103,9 @@ final class TableSimulation {
   /** Writes a step as a build of format 4 did. */
   void writeAsOlderBuild(List<RowChange> changes) {
     SourceReach at = history.source();
-    var reach = new SourceReach(at.topicId(), at.offsets(), at.freshMs(), false, false, true);
+    var reach =
+        new SourceReach(
+            at.topicId(), topic.askForEnds().join().offsets(), at.freshMs(), false, false, true);
     append(
         new TableStep(
             history.lastOffset(),
@@ -114,6 +116,30 @@ final class TableSimulation {
             reach,
             changes));
     stop(0);
+  }
+
+  /** Takes every step for one that a build of format 4 wrote. */
+  List<HistoryAudit.Span> auditAsOlderBuilds() {
+    try (var audit = new HistoryAudit(() -> topic, table, 0, nowMs)) {
+      for (int offset = 0; offset < steps.size(); offset++) {
+        TableStep its = TableStep.parse(steps.get(offset)).orElseThrow();
+        SourceReach at = its.source();
+        var reach =
+            new SourceReach(
+                at.topicId(), at.offsets(), at.freshMs(), at.sweeps(), at.isAbsent(), true);
+        audit.take(
+            offset,
+            new TableStep(
+                its.after(),
+                its.chapter(),
+                its.begins(),
+                its.completesFromMs(),
+                its.settledMs(),
+                reach,
+                its.changes()));
+      }
+      return audit.conclude();
+    }
   }
 
   void run(long durationMs) {

@@ -36,13 +36,16 @@ final class OtherVersionContribution implements ShardContribution {
   private final List<SlotSource> sources;
 
   private final boolean isSureEnough;
+  private final boolean isMisread;
 
   private OtherVersionContribution(
       ShardContribution piece,
       TotalsRules own,
       TotalsRules total,
       List<SlotSource> sources,
-      boolean isSureEnough) {
+      boolean isSureEnough,
+      boolean isMisread) {
+    this.isMisread = isMisread;
     this.piece = piece;
     this.own = own;
     this.total = total;
@@ -65,12 +68,13 @@ final class OtherVersionContribution implements ShardContribution {
 
   /** Turns the pieces of one version into those of another, given the total's {@link #rulesFor}. */
   static UnaryOperator<ShardContribution> converter(
-      QueryResultHistory from, QueryResultHistory to, TotalsRules total) {
+      QueryResultHistory from, QueryResultHistory to, TotalsRules total, boolean isMisread) {
     List<SlotSource> sources =
         IntStream.range(0, to.rules().slots()).mapToObj(s -> sourceOf(from, to, s)).toList();
     int[] same = sameSlots(sources);
-    if (from.isMisread()) {
-      return piece -> new OtherVersionContribution(piece, from.rules(), total, sources, false);
+    if (isMisread) {
+      return piece ->
+          new OtherVersionContribution(piece, from.rules(), total, sources, false, true);
     }
     boolean isSureEnough = from.isAsSureAs(to);
     if (isSureEnough
@@ -84,7 +88,8 @@ final class OtherVersionContribution implements ShardContribution {
             from.rules(),
             total,
             sources,
-            isSureEnough || piece.certainty() == Certainty.EXACT);
+            isSureEnough || piece.certainty() == Certainty.EXACT,
+            false);
   }
 
   private static SlotSource sourceOf(QueryResultHistory from, QueryResultHistory to, int slot) {
@@ -125,7 +130,7 @@ final class OtherVersionContribution implements ShardContribution {
         isSureEnough || stated.isNull()
             ? stated.inCore()
             : new Bound(multiple * stated.estimate(), 0, multiple * stated.high());
-    if (isMisread() && total.isSigned(slot)) {
+    if (isMisread && total.isSigned(slot)) {
       double estimate = multiple * stated.orZero().estimate();
       BoundAccumulator.addSigned(
           sums, slot, new Bound(estimate, Bound.NO_LOW, Double.POSITIVE_INFINITY));
@@ -179,7 +184,7 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   private ShardContribution around(ShardContribution other) {
-    return new OtherVersionContribution(other, own, total, sources, isSureEnough);
+    return new OtherVersionContribution(other, own, total, sources, isSureEnough, isMisread);
   }
 
   @Override
@@ -192,14 +197,10 @@ final class OtherVersionContribution implements ShardContribution {
   @Override
   public Set<String> reasons() {
     Set<String> reasons = new HashSet<>(piece.reasons());
-    if (isMisread()) {
+    if (isMisread) {
       reasons.add(ShortfallCause.MISREAD.code());
     }
     return reasons;
-  }
-
-  private boolean isMisread() {
-    return own.job().isMisread(own.query());
   }
 
   @Override

@@ -185,7 +185,7 @@ final class QueryAcrossVersions {
             .allMatch(
                 part ->
                     part.history.isSampledLike(as)
-                        && !part.history.isMisread()
+                        && !part.history.isMisreadIn(part.fromMs, part.toMs)
                         && part.history.facts().edges(part.fromMs, part.toMs).isSound()
                         && part.history.facts().shortIn(part.fromMs, part.toMs).isEmpty());
   }
@@ -222,7 +222,9 @@ final class QueryAcrossVersions {
         .map(
             part -> {
               var counts = part.history.facts().counts(part.fromMs, part.toMs);
-              return part.history.isMisread() ? counts.plus(counts.toDisbelieve()) : counts;
+              return part.history.isMisreadIn(part.fromMs, part.toMs)
+                  ? counts.plus(counts.toDisbelieve())
+                  : counts;
             })
         .reduce(WindowCountsByCertainty.NONE, WindowCountsByCertainty::plus);
   }
@@ -259,11 +261,12 @@ final class QueryAcrossVersions {
           boundsMs.stream().map(ms -> Math.max(part.fromMs, Math.min(part.toMs, ms))).toList();
       List<RangeContributions> own =
           history.cover().spans(within, wanted -> rows.at(history, wanted));
+      boolean isMisread = history.isMisreadIn(part.fromMs, part.toMs);
       UnaryOperator<ShardContribution> convert =
-          OtherVersionContribution.converter(history, as, rules);
+          OtherVersionContribution.converter(history, as, rules, isMisread);
       for (int index = 0; index < spans.size(); index++) {
         spans.get(index).addAll(own.get(index), convert);
-        if (history.isMisread()) {
+        if (isMisread) {
           spans.get(index).count(own.get(index).counts().toDisbelieve());
         }
       }

@@ -3,6 +3,7 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.engine.MisreadMark;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.totals.TotalsRules;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -45,6 +47,8 @@ final class QueryHistoryCatalog {
 
   /** The number of the version that holds now. */
   private int current = 1;
+
+  private volatile Set<MisreadMark> marks = Set.of();
 
   QueryHistoryCatalog(Job job, int shards, long firstWindowMs, RollupArchive archive) {
     this.shards = shards;
@@ -124,6 +128,14 @@ final class QueryHistoryCatalog {
       current++;
     }
     byKey.values().forEach(history -> history.advanceTo(timeMs));
+  }
+
+  Set<MisreadMark> marks() {
+    return marks;
+  }
+
+  void setMarks(Set<MisreadMark> all) {
+    marks = all;
   }
 
   ShortWindows shortWindows() {

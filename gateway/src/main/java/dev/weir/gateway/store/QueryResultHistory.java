@@ -5,6 +5,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.engine.MisreadMark;
 import dev.weir.gateway.row.ResultLocation;
 import dev.weir.gateway.row.ResultsCursor;
 import dev.weir.gateway.row.ShardResult;
@@ -20,7 +21,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +50,7 @@ final class QueryResultHistory {
   private final List<NavigableMap<Long, ShardResult>> byOffset = new ArrayList<>();
   private final DaySums periods;
   private final RangeCover cover;
+  private final Supplier<Set<MisreadMark>> marks;
 
   private WindowResult latest;
   private boolean longOver;
@@ -66,6 +70,7 @@ final class QueryResultHistory {
       long firstEndMs,
       QueryHistoryCatalog catalog) {
     this.job = job;
+    this.marks = catalog::marks;
     this.jobVersion = jobVersion;
     this.rules = new TotalsRules(job, query, jobVersion, firstWindowMs);
     this.query = query;
@@ -114,6 +119,17 @@ final class QueryResultHistory {
 
   boolean isMisread() {
     return job.isMisread(query);
+  }
+
+  /** The same, or there is evidence against some of the windows in a range. */
+  boolean isMisreadIn(long fromMs, long toMs) {
+    return isMisread()
+        || marks.get().stream()
+            .anyMatch(
+                mark ->
+                    mark.ofVersion() == jobVersion
+                        && mark.query().equals(query.name())
+                        && mark.overlaps(fromMs, toMs));
   }
 
   QueryMeaning meaning() {

@@ -5,6 +5,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.MisreadMark;
 import dev.weir.gateway.row.ResultLocation;
 import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ResultsCursor;
@@ -24,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +83,7 @@ public final class ResultStore {
     for (JobManifest each : history.versions()) {
       store.addJobVersion(each.jobVersion(), history.outline(each), each.firstWindowMs());
     }
+    store.disbelieve(history.marks());
     store.clear();
     return store;
   }
@@ -117,6 +120,15 @@ public final class ResultStore {
     if (number == catalog.versions() + 1) {
       catalog.add(job, fromMs);
       totals.forgetSpans();
+    }
+  }
+
+  /** Tells it all the marks that the job has. */
+  public synchronized void disbelieve(Set<MisreadMark> marks) {
+    if (!catalog.marks().equals(marks)) {
+      catalog.setMarks(marks);
+      totals.forgetSpans();
+      revision++;
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.weir.lab.stored;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 import static dev.weir.lab.stored.StoredJob.PATIENCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.CleanupOnExit;
@@ -21,8 +23,9 @@ import org.apache.kafka.clients.admin.NewTopic;
  * checkout, the fixture's folder, and the queries that have totals.
  *
  * <p>The folder has a {@code job.yaml}, and a {@code first-job.yaml} if the job is to be changed.
- * Producers stamp the input if its name ends in {@code by-arrival}. The run is long enough for the
- * gateway to save its sums, and its reader is frozen once so that there are recounts.
+ * Each line of a {@code rows.txt} is the topic, key and value of a table's row. Producers stamp the
+ * input if its name ends in {@code by-arrival}. The run is long enough for the gateway to save its
+ * sums, and its reader is frozen once so that there are recounts.
  */
 final class StoredJobRecorder {
 
@@ -37,6 +40,7 @@ final class StoredJobRecorder {
     try (StoredJob job = new StoredJob(folder, Path.of(arguments[0]), 0)) {
       job.startKafka();
       createInput(job, fixture.toString().endsWith("by-arrival"));
+      fillTables(job, fixture.resolve("rows.txt"));
       Answers answers = run(job, fixture, List.of(arguments).subList(2, arguments.length));
       job.save(fixture, answers);
     }
@@ -47,6 +51,31 @@ final class StoredJobRecorder {
       var stamps = Map.of("message.timestamp.type", byArrival ? "CreateTime" : "LogAppendTime");
       var topic = new NewTopic(StoredJob.INPUT, 3, (short) 1).configs(stamps);
       KafkaFutures.await(admin.createTopics(List.of(topic)).all());
+    }
+  }
+
+  private static void fillTables(StoredJob job, Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    List<String[]> rows =
+        Files.readAllLines(file).stream().map(line -> line.split(" ", 3)).toList();
+    try (Admin admin = job.kafka().settings().admin();
+        var producer = job.kafka().settings().patient().producer(Map.of())) {
+      var topics =
+          rows.stream()
+              .map(row -> row[0])
+              .distinct()
+              .map(
+                  name ->
+                      new NewTopic(name, 1, (short) 1).configs(Map.of("cleanup.policy", "compact")))
+              .toList();
+      KafkaFutures.await(admin.createTopics(topics).all());
+      for (String[] row : rows) {
+        KafkaFutures.await(
+            producer.send(
+                new ProducerRecord<>(row[0], row[1].getBytes(UTF_8), row[2].getBytes(UTF_8))));
+      }
     }
   }
 

@@ -95,6 +95,39 @@ class StoredJobsIT {
   }
 
   @Test
+  void onlyTheQueryWhoseTableFormat4MisreadIsDisbelievedAndItsBillIsRight() throws Exception {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-4-tables");
+    Answers then =
+        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
+    Answer sound = then.queries().get("sound");
+    Object[] range = {"--query=misjoined", "--from", then.fromMs(), "--to", then.toMs()};
+    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
+      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+      job.startKafka();
+      assertThat(job.bill("bill", range))
+          .isEqualTo(sound.bill())
+          .isNotEqualTo(then.queries().get("misjoined").bill());
+
+      job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
+      await()
+          .atMost(StoredJob.PATIENCE)
+          .until(
+              () -> JobManifest.read(job.kafka().settings(), new TopicNames("weir")).orElseThrow(),
+              latest ->
+                  latest.format() == JobManifest.FORMAT && job.nowMs() > latest.firstWindowMs());
+
+      assertThat(job.answer("sound", then.fromMs(), then.toMs())).isEqualTo(sound);
+      JsonNode totals = job.totals("misjoined", then.fromMs(), then.toMs());
+      assertThat(totals.path("estimated_windows")).isEqualTo(totals.get("windows"));
+      assertThat(totals.at("/rows/0/reasons").toString()).contains("misread");
+      assertThat(totals.at("/rows/0/measures/spend/high").isNull()).isTrue();
+      assertThat(job.bill("recount", range)).isEqualTo(sound.bill());
+    }
+  }
+
+  @Test
   void whatFormat4MisreadIsNeitherCalledExactNorBilled() throws Exception {
     Path fixture = fixture("format-4-misread");
     Answers then = answersIn(fixture);

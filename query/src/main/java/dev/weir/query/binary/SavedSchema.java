@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * A copy of a registry's schema, for keeping beyond this process. A registry that has lost a schema
@@ -43,6 +44,14 @@ public final class SavedSchema {
   /** Asks in the background about ids that had no schema. One that has come counts as unsaved. */
   public static void lookFor(String address, Set<Integer> ids) {
     SchemaCache.at(address).lookFor(ids);
+  }
+
+  /** The texts of all the copies that have been restored, and of those that they refer to. */
+  public static Stream<String> restoredTextsAt(String address) {
+    return SchemaCache.at(address)
+        .copies()
+        .flatMap(
+            copy -> Stream.concat(Stream.of(copy.text()), copy.references().values().stream()));
   }
 
   public static boolean isSaved(String address, int id) {

@@ -161,6 +161,10 @@ final class SchemaCache {
     return saved.getOrDefault(id, Set.of());
   }
 
+  Stream<Registered> copies() {
+    return saved.values().stream().flatMap(Set::stream);
+  }
+
   /** Grows whenever the schemas that an id is read by may have changed. */
   int edition() {
     return edition.get();

@@ -75,6 +75,7 @@ final class CompiledExpression implements FieldFormula {
   private final List<Integer> inputs;
   private final int scale;
   private final boolean mayFail;
+  private final boolean testsFailure;
   private final Function1<Object, Object> code;
 
   CompiledExpression(
@@ -86,7 +87,15 @@ final class CompiledExpression implements FieldFormula {
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
     mayFail = FlinkCallRewriter.mayFail(computed, SAFE_ON_TEXT);
+    // COALESCE has such a test too, but then computes what it has tested.
+    testsFailure =
+        sql.matches("(?is).*(IS|NOT)\\s*NULL.*") && FlinkCallRewriter.testsFailure(computed);
     code = compile(translator, computed, fields);
+  }
+
+  @Override
+  public boolean testsFailure() {
+    return testsFailure;
   }
 
   /** Calcite prints the type of a CAST, but not that of a TRY_CAST. */

@@ -110,11 +110,22 @@ final class FlinkCallRewriter extends RexShuttle {
   /** Calcite does not compute what cannot be null, so its failure would pass for a value. */
   private RexNode nullTest(RexCall call) {
     RexNode tested = call.getOperands().get(0);
-    if (tested.getType().isNullable() || !mayFail(tested)) {
+    if (!isValueOrFailure(tested)) {
       return call;
     }
     RexNode answer = builder.makeLiteral(call.getKind() == SqlKind.IS_NOT_NULL);
     return own(call.getType(), ScalarFunctionImplementations.class, "onceComputed", tested, answer);
+  }
+
+  private static boolean isValueOrFailure(RexNode node) {
+    return !node.getType().isNullable() && mayFail(node);
+  }
+
+  static boolean testsFailure(RexNode node) {
+    return node instanceof RexCall call
+        && ((call.isA(Set.of(SqlKind.IS_NULL, SqlKind.IS_NOT_NULL))
+                && isValueOrFailure(call.getOperands().get(0)))
+            || call.getOperands().stream().anyMatch(FlinkCallRewriter::testsFailure));
   }
 
   /** Calcite evaluates every operand of AND and OR, so that none would guard a later one. */

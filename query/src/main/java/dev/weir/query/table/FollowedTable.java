@@ -8,6 +8,8 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.FieldReading;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Validity;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -28,7 +30,15 @@ public record FollowedTable(
 
   /** Those that a job's queries join. */
   public static List<FollowedTable> of(Job job) {
-    return job.fields().stream()
+    return behind(job.fields().stream());
+  }
+
+  public static List<FollowedTable> joinedBy(Job job, Query query) {
+    return behind(new Validity(job).fieldsReadBy(query));
+  }
+
+  private static List<FollowedTable> behind(Stream<Field> fields) {
+    return fields
         .flatMap(field -> field.computation().stream())
         .map(FieldComputation::formula)
         .filter(FollowedRowProbe.class::isInstance)

@@ -146,6 +146,7 @@ public final class RowParser {
    */
   public boolean mayBeMisreadingOf(byte[] row, byte[] reading) {
     return reading == null
+        || (RowCells.hasBad(keyOf(reading)) && !RowCells.hasBad(keyOf(row)))
         || IntStream.range(0, columns.size())
             .filter(column -> !RowCells.BAD.equals(RowCells.cell(row, 0, column)))
             .anyMatch(

@@ -14,11 +14,13 @@ import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
+import dev.weir.query.Misreadings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -351,10 +353,28 @@ class SqlMeaningTest {
         .isEqualTo(isMisread ? Map.of("q1", Set.of(Misreading.NULL_NUMBER)) : Map.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"google.protobuf.StringValue, true", "string, false"})
+  void aWrapperInARegistrysSchemaIsEvidenceOnlyAgainstQueriesThatReadIt(
+      String type, boolean isMisread) {
+    String settings =
+        "topic: w\nformat: protobuf\nregistry: http://localhost:1\nfields: {g: {type: text}, r: {type: text, optional: true}}";
+    Job job =
+        JobFile.parse(
+            SmallJobs.text(
+                settings,
+                "SELECT g, COUNT(*) FROM w GROUP BY W, g",
+                "SELECT g, COUNT(r) FROM w GROUP BY W, g"),
+            JobFileRules.ofFormat(4));
+    String schema =
+        "message E { string g = 1; %s r = 2; google.protobuf.StringValue x = 3; }".formatted(type);
+
+    assertThat(job.queries())
+        .map(query -> Misreadings.hasRegisteredWrapper(job, query, any -> Stream.of(schema)))
+        .containsExactly(false, isMisread);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Known issue: STORED-1, some misreadings do not show in a job's text",
-      withExceptions = AssertionError.class)
   void resultsOfFormat4ThatTookAFailureForAValueAreDisbelieved() {
     String sql = "SELECT g, COUNT(*) FROM wins WHERE cost / views IS NOT NULL GROUP BY W, g";
 

@@ -1,0 +1,23 @@
+topic: events
+shards: 1
+fields:
+  campaign_id: {type: text}
+  cost_micros: {type: integer, min: 0, max: 1000000}
+tables:
+  owners:
+    topic: owners
+    columns: {id: {type: text, optional: true}, owner: {type: text}}
+  drafts:
+    topic: drafts
+    columns: {id: {type: text, optional: true}, owner: {type: text}}
+queries:
+  misjoined:
+    deadline: 4s
+    sql: >
+      SELECT owner, SUM(cost_micros) AS spend FROM events JOIN drafts ON campaign_id = drafts.id
+      GROUP BY TUMBLE(INTERVAL '5' SECOND), owner
+  sound:
+    deadline: 4s
+    sql: >
+      SELECT owner, SUM(cost_micros) AS spend FROM events JOIN owners ON campaign_id = owners.id
+      GROUP BY TUMBLE(INTERVAL '5' SECOND), owner
