@@ -7,7 +7,7 @@ Found by a review of the documents against the promises.
 **Cause.** The command read each table's topic once, and used those rows for the whole range.
 
 **Fix.** Where a job joined the same table, an event sees the rows of that job's pane, as in a recount (`RowsOfTheTime`). Elsewhere each record of the topic holds from its
-timestamp (`DatedRows`). A row is unknown while a record that is gone may have been its. Its events are then invalid, and refuse the query as they would a bill.
+timestamp (`DatedRows`). A row is unknown while a record that is gone may have been its. A query whose events need it is refused.
 
 **Cost.** Without a job, a query from before a compacted row's last write is refused. `--present-rows` gives the former answer.
 

@@ -8,6 +8,7 @@ import dev.weir.core.compose.AdHocQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.BillShortfalls;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.adhoc.AdHocInput;
 import dev.weir.engine.adhoc.JobEvidence;
 import dev.weir.engine.adhoc.RoundReaders;
@@ -114,6 +115,8 @@ final class QueryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "SQL", description = "With no window function, the range is the window.")
   private String sql;
 
+  private Optional<RowsOfTheTime> pastRows = Optional.empty();
+
   @Override
   public Integer call() {
     try {
@@ -188,8 +191,7 @@ final class QueryCommand implements Callable<Integer> {
     RowsOfTheTime rows = evidence.rowsOf(tables, query.openMs(), query.closeMs());
     RowsOfPanes.offer(query.job().namespace(), rows);
     tables.forEach(table -> rows.find(table, rows.rowsMsOf(query.openMs()))); // It fails early.
-    note(
-        "Events join the rows of their time, and are invalid where those are no longer known. For today's rows, give --present-rows.");
+    pastRows = Optional.of(rows);
     return query.joiningAt(rows::rowsMsOf);
   }
 
@@ -200,6 +202,7 @@ final class QueryCommand implements Callable<Integer> {
     if (!shortfallOptions.unknownSchemasAreInvalid()) {
       evidence.requireSchemas(answer.read());
     }
+    requireRows(answer);
     var shortfalls = BillShortfalls.ofQuery(answer.read());
     if (answer.isExact()) {
       shortfalls.requireWithin(tolerance, shortfallOptions.accepted());
@@ -207,6 +210,19 @@ final class QueryCommand implements Callable<Integer> {
       shortfalls.requireSampleWithin(tolerance, shortfallOptions.accepted());
     }
     return shortfalls;
+  }
+
+  /** As for a recount whose rows are gone, no tolerance applies. */
+  private void requireRows(AdHocAnswer answer) {
+    List<String> tables = pastRows.map(RowsOfTheTime::tablesThatLackedRows).orElse(List.of());
+    if (!tables.isEmpty()
+        && answer.read().invalid() > 0
+        && !shortfallOptions.accepted().contains(ShortfallCause.INVALID_INPUT)) {
+      throw new SetupException(
+          ("Some rows that %s had in this range are no longer known. Give --present-rows to join"
+                  + " today's, or --accept invalid_input to leave their events out.")
+              .formatted(String.join(" and ", tables)));
+    }
   }
 
   private static void refuse(String why) {

@@ -29,7 +29,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
     final PastRows recorded;
     final Set<JobManifest> versions;
     private volatile long unsettledFromMs = Long.MAX_VALUE;
-    private TableRows dated;
+    private volatile TableRows dated;
 
     Past(FollowedTable table, int tables) {
       this.table = table;
@@ -124,6 +124,17 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
       }
     }
     return eventMs;
+  }
+
+  /**
+   * Those of whose rows some event needed one that only the topic could have shown, and does not.
+   */
+  public List<String> tablesThatLackedRows() {
+    return byId.values().stream()
+        .filter(past -> past.dated != null && past.dated.hasLackedRow())
+        .map(past -> past.table.name())
+        .distinct()
+        .toList();
   }
 
   @Override

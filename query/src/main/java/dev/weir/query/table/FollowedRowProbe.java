@@ -59,11 +59,13 @@ public record FollowedRowProbe(
       }
     }
     if (version == TableRows.NONE && mayLackRow) {
+      rows.noteLackedRow();
       throw new IllegalArgumentException(
           "it has none, unless a row of topic " + table.topic() + " that cannot be read is its");
     }
     if ((version != TableRows.NONE && rows.isLost(version))
         || (mayLackRow && rows.hasLostRowOfUnknownKey(paneMs))) {
+      rows.noteLackedRow();
       throw new IllegalArgumentException(
           "its row of that time may have been lost from topic " + table.topic());
     }

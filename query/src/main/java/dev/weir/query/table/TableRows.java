@@ -58,6 +58,7 @@ public final class TableRows {
   private volatile int rows;
   private volatile int badRows;
   private volatile boolean hasHadLostRow;
+  private volatile boolean hasLackedRow;
 
   public TableRows(FollowedTable table) {
     this.table = table;
@@ -84,6 +85,15 @@ public final class TableRows {
   /** Whether one such row is a lost one, which may even have replaced an event's row. */
   boolean hasLostRowOfUnknownKey(long paneMs) {
     return find(EVERY_KEY, paneMs) != NONE;
+  }
+
+  void noteLackedRow() {
+    hasLackedRow = true;
+  }
+
+  /** Whether some event has asked for a row that is unknown. For any thread. */
+  public boolean hasLackedRow() {
+    return hasLackedRow;
   }
 
   /** Whether a version stands for records that were removed before they were copied. */
