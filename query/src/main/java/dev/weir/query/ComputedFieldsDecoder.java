@@ -14,6 +14,8 @@ import dev.weir.query.format.FullEventReader;
 import dev.weir.query.format.LargeEvents;
 import dev.weir.query.format.TextBuffer;
 import dev.weir.query.message.InvalidEventMessages;
+import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.TableRows;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,10 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   private final int first;
   private final int[] keyFields;
   private final Event fromKey;
+
+  /** No rows, for each followed table that this source need not wait for. */
+  private final Map<Object, Object> unneeded = new HashMap<>();
+
   private KafkaRecord record;
   private long paneMs = Long.MIN_VALUE;
   private long events;
@@ -50,7 +56,9 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   /** The field that made the last event invalid, or -1 if it was not a computed one. */
   private int failed = -1;
 
-  ComputedFieldsDecoder(Job job, Decoder members) {
+  ComputedFieldsDecoder(Job job, int source, Decoder members) {
+    FollowedTable.of(job).forEach(table -> unneeded.put(table, new TableRows(table)));
+    FollowedTable.neededBy(job, source).forEach(unneeded::remove);
     this.members = members;
     bad = new BadFields(job);
     sources = job.sources();
@@ -83,7 +91,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     long rowsMs = inHand == null ? paneStartMs : inHand.rowsMs(paneStartMs);
     if (rowsMs != paneMs) {
       paneMs = Long.MIN_VALUE;
-      Map<Object, Object> shared = new HashMap<>();
+      Map<Object, Object> shared = new HashMap<>(unneeded);
       for (int field = first; field < formulas.length; field++) {
         formulas[field] = computations[field].formula().inPane(rowsMs, shared);
       }

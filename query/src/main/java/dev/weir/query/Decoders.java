@@ -50,14 +50,15 @@ public final class Decoders {
    */
   public static Decoder of(Job job, LongPredicate isSettled) {
     if (!job.sources().areSeveral()) {
-      return withRegistry(job.encoding(), ofValues(job, ofMembers(job), isSettled));
+      return withRegistry(job.encoding(), ofValues(job, 0, ofMembers(job), isSettled));
     }
     List<Decoder> bySource = new ArrayList<>();
     List<Decoder> membersBySource = new ArrayList<>();
     for (JobSource source : job.sources().list()) {
       Decoder members = new SourceMembersDecoder(job, bySource.size());
       membersBySource.add(members);
-      bySource.add(withRegistry(source.encoding(), ofValues(job, members, isSettled)));
+      bySource.add(
+          withRegistry(source.encoding(), ofValues(job, bySource.size(), members, isSettled)));
     }
     return new SourcesDecoder(bySource, membersBySource);
   }
@@ -69,11 +70,11 @@ public final class Decoders {
         .orElse(values);
   }
 
-  private static Decoder ofValues(Job job, Decoder members, LongPredicate isSettled) {
+  private static Decoder ofValues(Job job, int source, Decoder members, LongPredicate isSettled) {
     if (job.slotFields().isEmpty()) {
-      return ofFields(job, members);
+      return ofFields(job, source, members);
     }
-    Decoder placing = new EventTimeDecoder(job, ofFields(job, members), isSettled);
+    Decoder placing = new EventTimeDecoder(job, ofFields(job, source, members), isSettled);
     return job.keySeparator().isEmpty() || job.keyGivesStratum()
         ? placing
         : new KeyOverridingDecoder(job, placing);
@@ -98,11 +99,11 @@ public final class Decoders {
         : new PeeklessDecoder(job, new JsonEventReader(job));
   }
 
-  private static Decoder ofFields(Job job, Decoder members) {
+  private static Decoder ofFields(Job job, int source, Decoder members) {
     if (!computes(job)) {
       return members;
     }
-    ComputedFieldsDecoder computing = new ComputedFieldsDecoder(job, members);
+    ComputedFieldsDecoder computing = new ComputedFieldsDecoder(job, source, members);
     return peekComputes(job) ? new PeeklessDecoder(job, computing) : computing;
   }
 
@@ -113,7 +114,7 @@ public final class Decoders {
     DecodeGate gate =
         (source, batch, windowMs) -> !Sources.has(framed, source) || hasSchemas.test(batch);
     List<FollowedTable> tables = FollowedTable.of(job);
-    return tables.isEmpty() ? gate : new TableReadyGate(tables, gate);
+    return tables.isEmpty() ? gate : new TableReadyGate(job, gate);
   }
 
   private static Predicate<EventBatch> hasSchemas(Job job) {

@@ -101,8 +101,8 @@ final class OpenPartials {
   }
 
   /** See {@link dev.weir.core.sample.DecodeGate#holds}. */
-  boolean holds(long windowMs) {
-    return scanners.decodableNow.holds(windowMs);
+  boolean holds(PartitionCursor cursor) {
+    return scanners.decodableNow.holds(scanners.sourceOf(cursor), cursor.windowMs());
   }
 
   /** Whether a cursor is to read a batch, and not leave it unread. */

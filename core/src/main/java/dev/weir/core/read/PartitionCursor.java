@@ -266,7 +266,7 @@ public final class PartitionCursor {
     if (batch.isSound() ? !closeBefore(batch, nowMs) : isDone()) {
       return false;
     }
-    if (partials.holds(windowMs)) {
+    if (partials.holds(this)) {
       return false;
     }
     boolean beforeWindow = isAtStart() && (!batch.isSound() || batch.timestampMs() < windowMs);
@@ -740,6 +740,6 @@ public final class PartitionCursor {
   }
 
   boolean isParked(long nowMs) {
-    return nowMs < parkedUntilMs || isHeld() || partials.holds(windowMs);
+    return nowMs < parkedUntilMs || isHeld() || partials.holds(this);
   }
 }

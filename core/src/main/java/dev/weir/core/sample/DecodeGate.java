@@ -9,7 +9,7 @@ public interface DecodeGate {
   /**
    * Whether the batches of a window should stay in the log for now, as if their broker were slow.
    */
-  default boolean holds(long windowMs) {
+  default boolean holds(int source, long windowMs) {
     return false;
   }
 }

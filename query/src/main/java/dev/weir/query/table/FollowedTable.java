@@ -8,10 +8,12 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.FieldReading;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.Validity;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +37,21 @@ public record FollowedTable(
 
   public static List<FollowedTable> joinedBy(Job job, Query query) {
     return behind(new Validity(job).fieldsReadBy(query));
+  }
+
+  /**
+   * Those without whose rows a source's events cannot be decoded. Before format 5 that is all of
+   * them, since a row could affect even the sampling of events that no query joins to it.
+   */
+  public static List<FollowedTable> neededBy(Job job, int source) {
+    if (!job.sources().areSeveral() || job.rules() != JobFileRules.CURRENT) {
+      return of(job);
+    }
+    Validity validity = new Validity(job);
+    return behind(
+        IntStream.range(0, job.fields().size())
+            .filter(field -> validity.isRead(field, source))
+            .mapToObj(job.fields()::get));
   }
 
   private static List<FollowedTable> behind(Stream<Field> fields) {

@@ -1,7 +1,9 @@
 package dev.weir.query.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
@@ -39,14 +41,31 @@ class TableReadyGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: J-38, a table that cannot be read holds up sources that do not join it",
-      withExceptions = AssertionError.class)
   void aSourceThatJoinsNoTableWaitsForNone() {
     Job job = JobFile.parse(JOB);
     RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), new Unreadable());
     try (offer) {
       assertThat(Decoders.decodableNow(job).passes(1, null, 0)).isTrue();
+      assertThat(Decoders.decodableNow(job).holds(0, 0)).isTrue();
+      Decoder decoder = Decoders.of(job);
+      decoder.beginSource(1);
+      assertThatNoException().isThrownBy(() -> decoder.beginBatch(0, null));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: J-38, a table that cannot be read holds up all queries of a source that joins it",
+      withExceptions = AssertionError.class)
+  void aQueryThatJoinsNoTableWaitsForNone() {
+    Job job =
+        JobFile.parse(
+            JOB.replace(
+                "FROM clicks", "FROM (SELECT 1 AS k FROM ads UNION ALL SELECT 1 FROM clicks)"));
+    RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), new Unreadable());
+    try (offer) {
+      assertThat(Decoders.decodableNow(job).holds(0, 0)).isFalse();
     }
   }
 }
