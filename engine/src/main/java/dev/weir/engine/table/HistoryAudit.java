@@ -128,7 +128,9 @@ public final class HistoryAudit implements AutoCloseable {
     wasOfAnotherTopic |= isOfAnotherTopic;
     if (!isOfAnotherTopic) {
       boolean differs = differsFromRecords(step.source().offsets(), deleted);
-      deleted.removeIf(key -> history.rows().rowOf(key.array()) != null);
+      step.changes().stream()
+          .filter(change -> change.cells() != null)
+          .forEach(change -> deleted.remove(ByteBuffer.wrap(change.recordKey())));
       // They deleted the rows whose records had expired. A tombstone would have taken an offset.
       boolean dropsRows = deleted.size() > sum(step.source()) - sum(before) && !wasOfAnotherTopic;
       if (differs || (dropsRows && scan.isTrimmed()) || reordersRivals(step, rowsBefore)) {

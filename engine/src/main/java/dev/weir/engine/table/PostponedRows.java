@@ -44,7 +44,8 @@ final class PostponedRows {
     }
     while (toRaise.isEmpty() ? !waiting.isEmpty() && batch.hasRoom() : batch.canOverflow()) {
       boolean isRival = !toRaise.isEmpty();
-      byte[] key = isRival ? toRaise.remove() : waiting.keySet().iterator().next().array();
+      byte[] key =
+          isRival ? toRaise.remove() : waiting.values().iterator().next().change.recordKey();
       Reading reading = waiting.remove(ByteBuffer.wrap(key));
       var row = new RowChange(key, batch.rowOf(key), fromMs);
       RowChange change = row;
