@@ -97,7 +97,11 @@ public final class RoundSums {
     if (times.clamps() && stampMs > times.fromMs()) {
       times =
           new PaneRuns.Times(
-              Math.min(stampMs, times.toMs() - 1), times.toMs(), times.paneMs(), true);
+              Math.min(stampMs, times.toMs() - 1),
+              times.toMs(),
+              times.paneMs(),
+              true,
+              times.rowsMs());
     }
   }
 
