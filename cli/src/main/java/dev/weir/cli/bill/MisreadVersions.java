@@ -5,7 +5,7 @@ import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.MisreadSearch;
+import dev.weir.engine.table.MisreadSearch;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.JobFile;
 import java.time.Instant;

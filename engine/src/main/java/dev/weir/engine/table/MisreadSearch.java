@@ -1,10 +1,13 @@
-package dev.weir.engine;
+package dev.weir.engine.table;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Misreading;
 import dev.weir.core.job.Query;
-import dev.weir.engine.table.HistoryAudit;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.MisreadMark;
+import dev.weir.engine.SchemaArchive;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.Misreadings;
 import dev.weir.query.binary.SavedSchema;
