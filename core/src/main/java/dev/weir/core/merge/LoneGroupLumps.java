@@ -2,6 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.BlockVarianceEstimator;
 import dev.weir.core.estimate.SkippedSumEstimate;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -47,6 +48,22 @@ final class LoneGroupLumps {
       if (residuals[slot] > BEYOND_CHANCE * Math.sqrt(squares[slot])) {
         largest = Math.max(largest, residuals[slot]);
       }
+    }
+    return largest;
+  }
+
+  /**
+   * The same, or a lump of too few groups to stand out within its block. It does beside the other
+   * blocks of its series. Its own window has those groups' rows, so only later ones need it.
+   */
+  double toRemember() {
+    double largest = largest();
+    for (int n = 0; n < samples.size(); n++) {
+      int first = samples.get(n).firstSlot();
+      int end = samples.get(n).endSlot();
+      double usual = Math.sqrt(Arrays.stream(squares, first, end).average().orElse(0));
+      double most = Arrays.stream(residuals, first, end).max().orElse(0);
+      largest = Math.max(largest, most > BEYOND_CHANCE * usual ? most : 0);
     }
     return largest;
   }

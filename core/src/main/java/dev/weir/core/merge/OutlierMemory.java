@@ -69,6 +69,12 @@ public record OutlierMemory(
    */
   private static final double WINDOWS_TO_MEET_A_LUMP = 5;
 
+  /** By now it has been met 19 times in 20, and the last whole window is growing stale. */
+  private static final double WINDOWS_TO_COMPARE = 3;
+
+  /** Until then, a sketch allows for runs that fill what this many ranges skipped. */
+  private static final double RANGES_OF_UNMET_RUNS = 3;
+
   /** A lump or a run's share that has faded to this is forgotten. */
   private static final double NEGLIGIBLE = 1e-6;
 
@@ -89,6 +95,7 @@ public record OutlierMemory(
    *
    * @param now the tails of the window in hand
    * @param learner what has been learned of strays from that window
+   * @param whole the same query's
    */
   GroupHistory recall(
       int query,
@@ -96,11 +103,17 @@ public record OutlierMemory(
       WindowSums sums,
       BitSet newGroups,
       LargeEventHistory now,
-      StrayLearner learner) {
+      StrayLearner learner,
+      LastWholeWindow whole) {
     List<GroupSums> groups = sums.groups(output);
+    SortedMap<Long, Float> blocks = recallBlocks(query, output, sums);
+    if (reading.inBurst() < WINDOWS_TO_COMPARE * (double) sums.counts().events()) {
+      whole.allowForLacking(output, sums, blocks);
+      allowForUnmetRuns(output, sums, blocks);
+    }
     return new GroupHistory(
         newGroups,
-        recallBlocks(query, output, sums),
+        blocks,
         tails.spreads(query, groups),
         tails.rates(query, output.sources().size()),
         now.rates(query, output.sources().size()),
@@ -108,6 +121,21 @@ public record OutlierMemory(
         windowsSkipped,
         reading.after(sums),
         StrayAllowance.of(learner, output, sums));
+  }
+
+  private static void allowForUnmetRuns(
+      CompiledJob.Output output, WindowSums sums, Map<Long, Float> blocks) {
+    double share =
+        RANGES_OF_UNMET_RUNS * sums.unopened().reach() / (double) sums.unopened().events();
+    for (int sketch = 0; sketch < sums.runs(output).size(); sketch++) {
+      for (int size = 0; size < SkippedRuns.SIZES; size++) {
+        double figure = sums.runs(output).get(sketch).toRememberFor(Math.min(1, share), size);
+        if (figure > 0) {
+          long place = GroupHistory.place(GroupHistory.runsOfSize(size), sketch);
+          blocks.merge(place, (float) figure, Math::max);
+        }
+      }
+    }
   }
 
   private SortedMap<Long, Float> recallBlocks(
@@ -145,7 +173,7 @@ public record OutlierMemory(
     for (int source = 0; source < output.sources().size(); source++) {
       figures.put(
           GroupHistory.place(GroupHistory.LUMP, source),
-          sums.clustering(output).get(source).lump());
+          sums.clustering(output).get(source).lumpToRemember());
     }
     for (int sketch = 0; sketch < sums.runs(output).size(); sketch++) {
       for (int size = 0; size < SkippedRuns.SIZES; size++) {

@@ -58,6 +58,7 @@ public final class SamplePlanner {
   // By query.
   private final List<GroupSampleSizeEstimator> ratioVariance;
   private final List<SmallBreakdownPartDetector> shares;
+  private final LastWholeWindow[] lastWhole;
 
   private boolean lastSkipped;
 
@@ -69,6 +70,8 @@ public final class SamplePlanner {
     unplannedCapacity = LatestSamplePlans.unplannedCapacity(compiled);
     ratioVariance = compiled.outputs().stream().map(GroupSampleSizeEstimator::new).toList();
     shares = compiled.outputs().stream().map(SmallBreakdownPartDetector::new).toList();
+    lastWhole = new LastWholeWindow[shares.size()];
+    Arrays.fill(lastWhole, LastWholeWindow.NONE);
   }
 
   /**
@@ -96,8 +99,8 @@ public final class SamplePlanner {
               : ratioVariance.get(q).tooSmall(sums.groups(output)));
       if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
-        histories.add(
-            outliers.recall(q, output, sums, ratioVariance.get(q).newGroups(groups), now, strays));
+        BitSet newGroups = ratioVariance.get(q).newGroups(groups);
+        histories.add(outliers.recall(q, output, sums, newGroups, now, strays, lastWhole[q]));
         if (compiled.job().bounds() == Job.Bounds.LEARNED) {
           tooSmall
               .get(q)
@@ -136,6 +139,9 @@ public final class SamplePlanner {
           .learn(sums.groups(output), invalidShare, mostLeeway, raising(claims, output));
       if (output.breakdown()) {
         shares.get(q).learn(sums.breakdown(output));
+      }
+      if (!lastSkipped && !sums.input(output.fedBy()).missesAny()) {
+        lastWhole[q] = new LastWholeWindow(sums.groups(output), output.sources().size());
       }
     }
     double mostRead = mostReadByOneReader(sums);

@@ -43,8 +43,9 @@ final class SkippedRangeExtrapolator {
    *
    * @param runLength see {@link CrossGroupStatistics#runLength}
    * @param lump see {@link LoneGroupLumps#largest}
+   * @param lumpToRemember see {@link LoneGroupLumps#toRemember}
    */
-  record Clustering(double runLength, double lump) {}
+  record Clustering(double runLength, double lump, double lumpToRemember) {}
 
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
@@ -166,7 +167,10 @@ final class SkippedRangeExtrapolator {
     Arrays.setAll(eventOfValue, source -> statistics[source].eventOfValue());
     groups.forEach(this::widen);
     return IntStream.range(0, termOf.length)
-        .mapToObj(source -> new Clustering(runLength[source], lumps[source].largest()))
+        .mapToObj(
+            source ->
+                new Clustering(
+                    runLength[source], lumps[source].largest(), lumps[source].toRemember()))
         .toList();
   }
 

@@ -77,6 +77,11 @@ public final class SkippedRuns {
     return groupsBySize[size] == 0 ? 0 : Math.max(runShareBySize[size], sharedRunShare);
   }
 
+  /** The remembered {@link #runShare} at which any groups of a size allow for a given share. */
+  public double toRememberFor(double share, int size) {
+    return groupsBySize[size] == 0 ? 0 : share / BAD_LUCK;
+  }
+
   /**
    * Gives one group its allowance.
    *

@@ -3,17 +3,14 @@ package dev.weir.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Each traffic for 2,000 simulated windows, or for the first of 200 jobs. Every kind of answer must
- * hold 95%.
+ * Each traffic for up to 2,000 simulated windows, or for the first of 200 jobs. Every kind of
+ * answer must hold 95%.
  */
 class LumpsIT {
 
   private static final String FIRST_WINDOWS = "--windows 1 --runs 200 --spans 1 ";
-  private static final String FIRST_WINDOWS_MISS =
-      "Known issue: SAMPLING-6 some lumps are allowed for only once a window that skips has met one";
 
   @Test
   void totalsHoldThoughABatchHasSomeOfEveryGroup() {
@@ -36,13 +33,31 @@ class LumpsIT {
   }
 
   @Test
-  @ExpectedToFail(value = FIRST_WINDOWS_MISS, withExceptions = AssertionError.class)
   void theFirstWindowThatSkipsAllowsForGroupsThatComeOnlyInABatch() {
     passes(FIRST_WINDOWS + "--traffic groups-only-in-a-batch");
   }
 
   @Test
-  @ExpectedToFail(value = FIRST_WINDOWS_MISS, withExceptions = AssertionError.class)
+  void theFirstWindowThatSkipsAllowsForLumpsOfOrdinaryEvents() {
+    passes(FIRST_WINDOWS + "--traffic ordinary.*|new-groups.*|one-bursty.*|a-batch-over-a-trickle");
+  }
+
+  @Test
+  void aBatchOfAFewGroupsIsRemembered() {
+    passes("--traffic ordinary-groups-only-in-a-batch --runs 6");
+  }
+
+  @Test
+  void totalsHoldThoughLumpsAreAborted() {
+    passes("--layout ABORTING --traffic lingering-clicks|timeouts-in-long-ranges --runs 6");
+  }
+
+  @Test
+  void groupsOfTheTailAllowForLumps() {
+    passes("--room 1024 --traffic long-tail.* --runs 3 --windows 40");
+  }
+
+  @Test
   void percentilesHoldInTheFirstWindowThatSkips() {
     passes(FIRST_WINDOWS + "--percentiles --traffic four-slow-hosts");
   }

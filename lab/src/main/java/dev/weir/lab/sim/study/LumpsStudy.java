@@ -19,8 +19,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -29,12 +27,10 @@ import picocli.CommandLine.Option;
 public final class LumpsStudy extends Study {
 
   private static final double STATED = 0.95;
-  private static final int CALM_WINDOWS = 2;
 
   /** Fewer answers than this say too little of a rate. */
   private static final int FEWEST_ANSWERS = 100;
 
-  private static final Job PACING = SimulatedJobs.pacing(95);
   private static final Job SUMS =
       SimulatedJobs.measuring(
           "SUM(cost_micros) AS spend, COUNT(*) FILTER (WHERE type = 'click') AS clicks");
@@ -48,6 +44,9 @@ public final class LumpsStudy extends Study {
       Map.of(
           "all", List.of(), "campaign", List.of(0), "region", List.of(1), "group", List.of(0, 1));
 
+  /** Its total is judged apart too, since the other regions would dilute its misses. */
+  private static final List<String> OF_LUMPS_ALONE = List.of(GeneratedAdEvent.REGIONS.get(5));
+
   @Option(names = "--traffic", paramLabel = "REGEX", description = "Default: all.")
   private String traffic = ".*";
 
@@ -59,6 +58,18 @@ public final class LumpsStudy extends Study {
 
   @Option(names = "--runs", description = "Each of a new job. Default: ${DEFAULT-VALUE}.")
   private int runs = 20;
+
+  @Option(names = "--layout", description = "One of ${COMPLETION-CANDIDATES}.")
+  private LumpsLayout layout = LumpsLayout.SPREAD;
+
+  @Option(names = "--room", description = "In strata. With 1024, long tails are bounded as such.")
+  private int room = 8192;
+
+  @Option(names = "--effort", description = "Sample decodes too, at this multiple of the plan.")
+  private double effort = Double.POSITIVE_INFINITY;
+
+  @Option(names = "--calm", description = "Exact windows before those. Default: ${DEFAULT-VALUE}.")
+  private int calm = 2;
 
   @Option(names = "--windows", description = "That skip in a run. Default: ${DEFAULT-VALUE}.")
   private int windows = 100;
@@ -141,23 +152,20 @@ public final class LumpsStudy extends Study {
     Run(LumpyTraffic kind, int percentRead, int number, Map<String, WidthScore> scores) {
       this.kind = kind;
       this.scores = scores;
-      budget = new ReadBudget(percentRead / 100.0, Double.POSITIVE_INFINITY);
+      budget = new ReadBudget(percentRead / 100.0, effort);
       random = new SplittableRandom(seed() << 32 | number);
       var shape = new SamplingPipeline.Shape(1 << (number % 3), kind.ranges(), 2);
-      pipeline = new SamplingPipeline(job, LumpyTraffic.PARTITIONS, shape, random.nextLong(), 8192);
+      pipeline = new SamplingPipeline(job, LumpyTraffic.PARTITIONS, shape, random.nextLong(), room);
     }
 
     Run all() {
-      for (int index = 0; index < CALM_WINDOWS + windows; index++) {
-        long[][][] batches = kind.window(random);
-        eventsByWindow.add(
-            Stream.of(batches).flatMap(Stream::of).flatMapToLong(LongStream::of).toArray());
-        var window =
-            WindowPopulation.ofBatches(index, batches.length, PACING, (p, n) -> batches[p][n]);
+      for (int index = 0; index < calm + windows; index++) {
+        LumpsLayout.Window window = layout.window(kind, index, random);
+        eventsByWindow.add(window.events());
         Result result =
-            pipeline.run(window, index < CALM_WINDOWS ? ReadBudget.EXACT : budget).result();
+            pipeline.run(window.log(), index < calm ? ReadBudget.EXACT : budget).result();
         store.add(GatewayTotalsTrial.published(job, result, false, index + 1));
-        if (index >= CALM_WINDOWS) {
+        if (index >= calm) {
           judge(result, index + 1);
         }
       }
@@ -174,7 +182,7 @@ public final class LumpsStudy extends Study {
         }
       }
       for (int span : spans) {
-        if ((end - CALM_WINDOWS) % span == 0) {
+        if ((end - calm) % span == 0) {
           TOTALS.forEach((name, by) -> judgeTotals(name + " over " + span, end - span, end, by));
         }
       }
@@ -204,10 +212,10 @@ public final class LumpsStudy extends Study {
           .forEach(
               (key, truth) -> {
                 GroupTotal total = served.getOrDefault(key, withoutRows);
-                note(
-                    name,
-                    total.bounds().stream().map(each -> each.inCore()).toList(),
-                    truth.of(query));
+                note(name, boundsOf(total), truth.of(query));
+                if (by.equals(TOTALS.get("region")) && key.equals(OF_LUMPS_ALONE)) {
+                  note(name + " of the lumps", boundsOf(total), truth.of(query));
+                }
                 if (!percentiles) {
                   var upToPace = new Bound(0, 0, total.pace().get("spend"));
                   answers.add(new Answer(name + ", pace", upToPace, truth.spend));
@@ -235,6 +243,10 @@ public final class LumpsStudy extends Study {
           (bits, truth) -> byKey.put(by.stream().map(groupOf(bits)::get).toList(), truth));
       return byKey;
     }
+  }
+
+  private static List<Bound> boundsOf(GroupTotal total) {
+    return total.bounds().stream().map(each -> each.inCore()).toList();
   }
 
   private static List<String> groupOf(long event) {

@@ -7,7 +7,6 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -73,7 +72,35 @@ record LumpyTraffic(
                       : event(100 + r.nextInt(50), 0, price(r)),
               r -> bursts(60, 2, 60, r)),
           new LumpyTraffic("one-bursty-campaign", LumpyTraffic::ofOthers, r -> bursts(1, 1, 80, r)),
-          new LumpyTraffic("bursts-over-a-trickle", LumpyTraffic::any, r -> bursts(25, 4, 120, r)));
+          new LumpyTraffic("bursts-over-a-trickle", LumpyTraffic::any, r -> bursts(25, 4, 120, r)),
+          new LumpyTraffic(
+              "ordinary-groups-only-in-a-batch",
+              LumpyTraffic::any,
+              r -> lumps(1, 150, r, same -> event(100 + r.nextInt(10), 5, price(r)))),
+          new LumpyTraffic(
+              "new-groups-in-each-batch",
+              LumpyTraffic::any,
+              r -> lumps(1, 150, r, same -> event(100 + r.nextInt(1 << 15), 5, price(r)))),
+          new LumpyTraffic(
+              "all-clicks-in-a-batch",
+              LumpyTraffic::any,
+              r -> lumps(1, 150, r, same -> PackedEvent.asClick(event(r.nextInt(10), 0, 0)))),
+          new LumpyTraffic(
+              "a-batch-over-a-trickle",
+              r -> r.nextInt(100) == 0 ? event(100 + r.nextInt(10), 5, price(r)) : any(r),
+              r -> lumps(1, 600, r, same -> event(100 + r.nextInt(10), 5, price(r))),
+              10),
+          new LumpyTraffic(
+              "long-tail-with-lingering-clicks",
+              r -> r.nextInt(30) == 0 ? PackedEvent.asClick(ofMany(r)) : ofMany(r),
+              r -> lumps(1, 150, r, same -> PackedEvent.asClick(dearer(ofMany(r))))),
+          new LumpyTraffic(
+              "long-tail-with-bursts", LumpyTraffic::ofMany, r -> bursts(600, 2, 40, r)),
+          new LumpyTraffic(
+              "long-tail-with-a-dear-batch",
+              LumpyTraffic::ofMany,
+              r -> lumps(1, 600, r, same -> dearer(ofMany(r))),
+              10));
 
   LumpyTraffic(
       String name,
@@ -82,17 +109,11 @@ record LumpyTraffic(
     this(name, steady, lumps, 50);
   }
 
-  /** A window's events, by partition and batch. */
-  long[][][] window(SplittableRandom random) {
+  /** A window's steady events, by partition and batch. */
+  long[][][] steadyBatches(SplittableRandom random) {
     long[][][] batches = new long[PARTITIONS][WindowPopulation.BATCHES][];
     for (long[][] partition : batches) {
       Arrays.setAll(partition, batch -> events(BATCH_EVENTS, random, steady));
-    }
-    for (long[] lump : lumps.apply(random).toList()) {
-      long[][] partition = batches[random.nextInt(PARTITIONS)];
-      int batch = random.nextInt(partition.length);
-      partition[batch] =
-          LongStream.concat(LongStream.of(partition[batch]), LongStream.of(lump)).toArray();
     }
     return batches;
   }
@@ -123,6 +144,14 @@ record LumpyTraffic(
 
   private static long ofOthers(SplittableRandom random) {
     return event(1 + random.nextInt(4), random.nextInt(4), price(random));
+  }
+
+  private static long ofMany(SplittableRandom random) {
+    return event(random.nextInt(600), random.nextInt(4), price(random));
+  }
+
+  private static long dearer(long event) {
+    return PackedEvent.withCost(event, 50 * PackedEvent.cost(event));
   }
 
   private static long click(SplittableRandom random) {
