@@ -38,10 +38,13 @@ final class ComposedWindowBuilder {
   private final ComposedQuery composition;
   private final Query stated;
   private final boolean hasSketches;
+  private final boolean choosesJointly;
   private final StatedMeasures measures;
   private final HavingAndTopNSelector selector;
 
-  ComposedWindowBuilder(PaneColumns columns) {
+  /** Unless {@code choosesJointly}, each row is chosen by its own bounds, as in older builds. */
+  ComposedWindowBuilder(PaneColumns columns, boolean choosesJointly) {
+    this.choosesJointly = choosesJointly;
     this.columns = columns;
     composition = columns.composition;
     stated = composition.stated();
@@ -197,7 +200,9 @@ final class ComposedWindowBuilder {
   }
 
   private boolean isChosenByBounds(GroupTotalOverPanes group, MissingEvents missing) {
-    return selector.selects() && (missing.all() > 0 || hasSketches || !group.isPlain());
+    return choosesJointly
+        && selector.selects()
+        && (missing.all() > 0 || hasSketches || !group.isPlain());
   }
 
   /** By how many the certain rows of a window with no top-N outnumber the others, if it matters. */

@@ -48,6 +48,14 @@ public final class Composer {
      *     many groups
      */
     boolean wants(long paneEndMs, boolean wasInexact);
+
+    /**
+     * Whether a window's rows must be chosen again, each by its own bounds. That is how older
+     * builds applied {@code HAVING} and a top N, and only replay asks for it.
+     */
+    default boolean wantsAsOlderBuildsChose(ComposedWindow built) {
+      return false;
+    }
   }
 
   private final JobVersions versions;

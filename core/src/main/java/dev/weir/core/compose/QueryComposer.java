@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -77,7 +76,7 @@ final class QueryComposer {
     composition = columns.composition;
     windows = composition.windows();
     room = SliceRoom.ofSlice(columns, mostBytes);
-    builder = new ComposedWindowBuilder(columns);
+    builder = new ComposedWindowBuilder(columns, true);
     history = new PaneInputHistory(columns);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
   }
@@ -197,7 +196,7 @@ final class QueryComposer {
   }
 
   void add(long paneMs, List<PaneResult> ofAllShards, UnaryOperator<PaneResult> withRows) {
-    overdue.addAll(closeBy(paneMs, any -> true));
+    overdue.addAll(closeBy(paneMs, paneMs, Composer.Demand.ALL));
     // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
         ofAllShards.stream()
@@ -393,19 +392,23 @@ final class QueryComposer {
 
   /** Closes the windows that take no more events once a pane has ended. */
   List<ComposedWindow> close(long paneEndMs, Composer.Demand demand) {
+    return close(paneEndMs, paneEndMs, demand);
+  }
+
+  private List<ComposedWindow> close(long byMs, long paneEndMs, Composer.Demand demand) {
     List<ComposedWindow> closed = new ArrayList<>();
     if (hasOverdueWindows() && demand.wants(paneEndMs, true)) {
       closed.addAll(overdue);
     }
     overdue.clear();
-    closed.addAll(closeBy(paneEndMs, wasInexact -> demand.wants(paneEndMs, wasInexact)));
+    closed.addAll(closeBy(byMs, paneEndMs, demand));
     return closed;
   }
 
-  private List<ComposedWindow> closeBy(long timeMs, Predicate<Boolean> isWanted) {
+  private List<ComposedWindow> closeBy(long timeMs, long paneEndMs, Composer.Demand demand) {
     List<ComposedWindow> closed = new ArrayList<>();
     for (; isClosed(nextEndMs, timeMs); nextEndMs += windows.slideMs()) {
-      closeWindow(nextEndMs, isWanted).ifPresent(closed::add);
+      closeWindow(nextEndMs, paneEndMs, demand).ifPresent(closed::add);
     }
     return closed;
   }
@@ -416,10 +419,10 @@ final class QueryComposer {
    */
   List<ComposedWindow> closeForGood(long paneEndMs, long lastEndMs, Composer.Demand demand) {
     untilMs = paneEndMs;
-    return close(closeMs(lastEndMs), (any, wasInexact) -> demand.wants(paneEndMs, wasInexact));
+    return close(closeMs(lastEndMs), paneEndMs, demand);
   }
 
-  private Optional<ComposedWindow> closeWindow(long endMs, Predicate<Boolean> isWanted) {
+  private Optional<ComposedWindow> closeWindow(long endMs, long paneEndMs, Composer.Demand demand) {
     long startMs = windows.startOf(endMs);
     if (isCumulative()) {
       SliceTotals first = slice(startMs);
@@ -428,33 +431,45 @@ final class QueryComposer {
       others.clear();
     }
     Optional<ComposedWindow> window =
-        endMs > startedMs ? window(startMs, endMs, isWanted) : Optional.empty();
+        endMs > startedMs ? window(startMs, endMs, paneEndMs, demand) : Optional.empty();
     slices.headMap(windows.startOf(endMs + windows.slideMs())).clear();
     history.closed(endMs);
     olderPart = null;
     return window;
   }
 
-  private Optional<ComposedWindow> window(long startMs, long endMs, Predicate<Boolean> isWanted) {
+  private Optional<ComposedWindow> window(
+      long startMs, long endMs, long paneEndMs, Composer.Demand demand) {
     long closeMs = composition.closeMs(endMs);
     PaneInputCounts drawnOn = history.drawnOnBy(endMs);
     if (history.firstPaneMs(endMs) < sinceMs || closeMs > untilMs) {
       drawnOn.missUncounted();
     }
-    if (!isWanted.test(drawnOn.recounted || drawnOn.missing > 0)
-        && !(isWanted.test(true) && isCrowded(startMs, endMs))) {
+    if (!demand.wants(paneEndMs, drawnOn.recounted || drawnOn.missing > 0)
+        && !(demand.wants(paneEndMs, true) && isCrowded(startMs, endMs))) {
       return Optional.empty();
     }
+    SliceTotals totals = totals();
+    ComposedWindow built = build(builder, endMs, totals, drawnOn);
     return Optional.of(
-        builder.build(
-            endMs,
-            totals(),
-            drawnOn,
-            history.between(startMs, endMs),
-            endMs - windows.slideMs() <= startedMs
-                ? drawnOn
-                : history.between(closeMs - windows.slideMs(), closeMs),
-            invalidNear(startMs, endMs)));
+        columns.query.isSelective() && demand.wantsAsOlderBuildsChose(built)
+            ? build(new ComposedWindowBuilder(columns, false), endMs, totals, drawnOn)
+            : built);
+  }
+
+  private ComposedWindow build(
+      ComposedWindowBuilder by, long endMs, SliceTotals totals, PaneInputCounts drawnOn) {
+    long startMs = windows.startOf(endMs);
+    return by.build(
+        endMs,
+        totals,
+        drawnOn,
+        history.between(startMs, endMs),
+        endMs - windows.slideMs() <= startedMs
+            ? drawnOn
+            : history.between(
+                composition.closeMs(endMs) - windows.slideMs(), composition.closeMs(endMs)),
+        invalidNear(startMs, endMs));
   }
 
   private InvalidNearby invalidNear(long startMs, long endMs) {

@@ -38,16 +38,16 @@ public record MergeDecision(
 
   /**
    * The version of the computation from partials to a result. Raise it with any change that could
-   * move a digit, so that replay declines older windows instead of giving other rows for them. That
-   * includes adding a field to the published records.
+   * move a digit, and keep the old computation for decisions of older methods. That includes adding
+   * a field to the published records.
    */
   public static final int METHOD = 23;
 
-  /** The first that chooses rows for {@code HAVING} and a top N as this build does. */
-  private static final int METHOD_WITH_JOINT_BOUNDS = 23;
-
   /** The first whose bounds over skipped offsets are this build's. */
   public static final int METHOD_WITH_LUMPS = 22;
+
+  /** The first in which each partition has its own replicates, if keys are hashed. */
+  static final int METHOD_WITH_REPLICATES_BY_PARTITION = 21;
 
   /** The first that records strays by stratum, and treats a crowded window as this build does. */
   public static final int METHOD_WITH_STRAYS = 20;
@@ -184,13 +184,12 @@ public record MergeDecision(
   /** Whether this build would compute the same result from it. */
   public boolean canBeReplayed() {
     return isOfKnownMethod()
-        && (method >= METHOD_WITH_LUMPS || priorEvidence.histories().isEmpty());
+        && (method >= METHOD_WITH_STRAYS || priorEvidence.histories().isEmpty());
   }
 
   /** Whether this build would compose windows from its result as the one that made it did. */
   public boolean composesAlike(Result result) {
-    return (method >= METHOD_WITH_ABSENT_PARTS || !result.mayLackComposedParts())
-        && (method >= METHOD_WITH_JOINT_BOUNDS || !result.mayBeChosenByBounds());
+    return method >= METHOD_WITH_ABSENT_PARTS || !result.mayLackComposedParts();
   }
 
   /** Whether this build can read all of it. */

@@ -208,7 +208,7 @@ final class SkippedRangeExtrapolator {
             .extrapolate(slots[source], worth / read, read, group.estimator(source).largest(), sum);
         samples.get(p).replicate(slots[source], replicates);
       }
-      if (sum.isLone()) {
+      if (sum.isLone() && sums.allowsForLumps()) {
         lumps[source].add(sum, slots[source], seenIn[source]);
       }
       sum.setReplicates(replicates);

@@ -49,6 +49,7 @@ public final class WindowSums {
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
   private InvalidEvents invalidHere = InvalidEvents.NONE;
+  private int method = MergeDecision.METHOD;
 
   // Set by {@link #close}.
   private OffsetCoverage coverage;
@@ -89,10 +90,13 @@ public final class WindowSums {
     strata = empty;
   }
 
-  /** The sums behind a decision. */
+  /** The sums behind a decision, as its method made them. */
   public static WindowSums of(
       CompiledJob compiled, List<Partial> partials, MergeDecision decision) {
-    return new WindowSums(compiled, partials, decision.used(), decision.past(), decision.room());
+    var sums =
+        new WindowSums(compiled, partials, decision.used(), decision.past(), decision.room());
+    sums.method = decision.method();
+    return sums;
   }
 
   private static WindowStrata newTable(
@@ -197,9 +201,15 @@ public final class WindowSums {
 
   private SkippedRuns runsOf(int query, int sketch) {
     GroupSketches held = strata.sketches.of(query).held;
-    return new SkippedRuns(
-        IntStream.range(0, held.size()).mapToObj(held.column(sketch)::get).toList(),
-        unopened().reach());
+    var all = IntStream.range(0, held.size()).mapToObj(held.column(sketch)::get).toList();
+    return allowsForLumps()
+        ? new SkippedRuns(all, unopened().reach())
+        : SkippedRuns.asIfDrawnApart(all);
+  }
+
+  /** False only in the replay of an older build's window. */
+  boolean allowsForLumps() {
+    return method >= MergeDecision.METHOD_WITH_LUMPS;
   }
 
   BreakdownEstimator breakdown(CompiledJob.Output output) {
@@ -316,7 +326,8 @@ public final class WindowSums {
 
   SampledBlockLayout samples() {
     if (samples == null) {
-      samples = new SampledBlockLayout(partials, partitioning.areKeysHashed());
+      boolean byPartition = method >= MergeDecision.METHOD_WITH_REPLICATES_BY_PARTITION;
+      samples = new SampledBlockLayout(partials, byPartition && partitioning.areKeysHashed());
     }
     return samples;
   }

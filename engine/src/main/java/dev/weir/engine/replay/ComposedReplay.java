@@ -24,6 +24,19 @@ import java.util.function.Supplier;
 /** Composes replayed panes again, into the published windows that start in a range of time. */
 final class ComposedReplay {
 
+  /** The windows that a ledger lists, or none if it is null. */
+  private record AsPublished(ComposerLedger ledger) implements Composer.Demand {
+    @Override
+    public boolean wants(long paneEndMs, boolean wasInexact) {
+      return ledger != null;
+    }
+
+    @Override
+    public boolean wantsAsOlderBuildsChose(ComposedWindow built) {
+      return !ledger.hasTheBoundsOf(built);
+    }
+  }
+
   private final JobHistory history;
   private final long fromMs;
   private final long toMs;
@@ -35,7 +48,7 @@ final class ComposedReplay {
   private final NavigableMap<Long, ComposerLedger> ledgers = new TreeMap<>();
 
   /** By query, the start of the latest pane that older builds compose otherwise. */
-  private final Map<String, Long> lackedPartsMs = new HashMap<>();
+  private final Map<String, Long> buildsDifferMs = new HashMap<>();
 
   ComposedReplay(
       KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Replay.Listener listener) {
@@ -99,10 +112,14 @@ final class ComposedReplay {
     }
     passOver(paneMs);
     if (composer.nextPaneMs() == paneMs) {
-      shards.stream()
-          .flatMap(result -> result.answers().stream())
-          .filter(Result.Answer::mayLackComposedParts)
-          .forEach(answer -> lackedPartsMs.put(answer.query().name(), paneMs));
+      for (Result result : shards) {
+        result.answers().stream()
+            .filter(
+                answer ->
+                    answer.mayLackComposedParts()
+                        || (answer.query().isSelective() && result.mayBeChosenByBounds()))
+            .forEach(answer -> buildsDifferMs.put(answer.query().name(), paneMs));
+      }
       add(shards.stream().sorted(Comparator.comparing(Result::shard)).map(PaneResult::of).toList());
     }
   }
@@ -125,7 +142,7 @@ final class ComposedReplay {
     var nextClose = ledgers.higherEntry(composer.nextPaneMs());
     composer = nextClose == null ? composer : composer.withRoom(nextClose.getValue().roomBytes());
     ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
-    for (ComposedWindow window : composer.add(panes, (paneEndMs, wasInexact) -> ledger != null)) {
+    for (ComposedWindow window : composer.add(panes, new AsPublished(ledger))) {
       long startMs = window.result().windowMs();
       if (!isAskedFor(startMs)) {
         continue;
@@ -157,7 +174,7 @@ final class ComposedReplay {
   /** A pane's method says only which build merged it, and another may have composed it. */
   private boolean dependsOnTheBuild(ComposedWindow window) {
     long openMs = window.composition().openMs(window.endMs());
-    return lackedPartsMs.getOrDefault(window.query(), Long.MIN_VALUE)
+    return buildsDifferMs.getOrDefault(window.query(), Long.MIN_VALUE)
         >= history.jobAt(openMs).windowOf(openMs);
   }
 

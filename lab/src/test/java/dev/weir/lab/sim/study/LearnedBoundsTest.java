@@ -119,7 +119,7 @@ class LearnedBoundsTest {
     Merger.Draft draft = skipInPartitionOne();
 
     assertThat(storedAs(draft, MergeDecision.METHOD).canBeReplayed()).isTrue();
-    assertThat(storedAs(draft, MergeDecision.METHOD_WITH_LUMPS - 1).canBeReplayed()).isFalse();
+    assertThat(storedAs(draft, MergeDecision.METHOD_WITH_STRAYS - 1).canBeReplayed()).isFalse();
   }
 
   private MergeDecision storedAs(Merger.Draft draft, int method) {
