@@ -14,11 +14,11 @@ import org.apache.commons.math3.distribution.TDistribution;
  * unit, so whatever clusters inside one is in the variance.
  *
  * <p>A sample's own variance is too low just when it has missed the rare large rounds. So an arm
- * also has room for a few more rounds like the group's most extreme, and the arm that such rounds
- * would need has the variance that the other groups suggest, if that is more. A group that was
- * seldom seen is bounded by the largest round of any such group. This assumes that what was not
- * read resembles something that was; {@code bounds: worst-case} does not. See
- * journal/ad-hoc-queries.md.
+ * also has room for a few more rounds like the group's most extreme, or with a short burst that
+ * fills a block, and the arm that such rounds would need has the variance that the other groups
+ * suggest, if that is more. A group that was seldom seen is bounded by the largest round of any
+ * such group. This assumes that what was not read resembles something that was; {@code bounds:
+ * worst-case} does not. See journal/ad-hoc-queries.md.
  */
 final class RoundBounds {
 
@@ -35,6 +35,10 @@ final class RoundBounds {
       boolean meetsEveryPartition) {
     double unreadPerRead() {
       return (double) (ofRounds - rounds) / (double) rounds;
+    }
+
+    double offsetsInARound() {
+      return (double) unreadOffsets / (double) (ofRounds - rounds);
     }
   }
 
@@ -64,6 +68,12 @@ final class RoundBounds {
   private double outlierSquaresOfAGroup;
   private double largestOfRare;
 
+  /** A block in which every offset has a value, of the size that carries most of the amount. */
+  private final double burst;
+
+  /** Whether rows are so few that one group's burst would take them under the confidence. */
+  private final boolean hasFewRows;
+
   RoundBounds(
       Job job, Aggregate aggregate, double confidence, Sample sample, List<RoundMoments> groups) {
     this.sample = sample;
@@ -82,6 +92,8 @@ final class RoundBounds {
                 >= LEAST_EVIDENCE;
     varianceFactor = isLearned ? varianceFactor() : Double.NaN;
     learnFrom(groups);
+    hasFewRows = groups.size() < LEAST_EVIDENCE;
+    burst = eventByAmount() * sample.offsetsInARound() / sample.blocksInARound();
     if (hits < LEAST_EVIDENCE) { // The census does not show how large an event of the rest may be.
       largestOfRare = Math.max(largestOfRare, Math.max(-least, most));
     }
@@ -116,6 +128,12 @@ final class RoundBounds {
     }
   }
 
+  /** Σx²/Σx over events. Were they independent, it is their variance over their mean, plus that. */
+  private double eventByAmount() {
+    double offsetsRead = sample.offsetsInARound() * (double) sample.rounds();
+    return size == 0 ? 0 : Math.min(Math.max(-least, most), spread / size + size / offsetsRead);
+  }
+
   /** In whole units. Its estimate is NaN if the aggregate may be SQL's null. */
   Bound of(RoundMoments group) {
     return switch (aggregate.kind()) {
@@ -147,11 +165,16 @@ final class RoundBounds {
     double high = certain + group.sum + (isRead ? 0 : unread * Math.max(0, most));
     if (isLearned && !isRead) {
       double reach = reachOf(group) * sample.unreadPerRead();
+      double ofBurst = (hasFewRows ? 1 : shareOf(group)) * burst * sample.unreadPerRead();
+      double reachAbove = Math.max(reach, ofBurst);
       double own = group.spread(sample.rounds());
       double suggested = Math.max(own, spread * shareOf(group)) + outlierSquaresOfAGroup;
       double below = least < 0 ? suggested : own;
-      low = Math.max(low, estimate - constants.arm(below * varianceFactor, reach));
-      high = Math.min(high, estimate + constants.arm(suggested * varianceFactor, reach));
+      low =
+          Math.max(
+              low,
+              estimate - constants.arm(below * varianceFactor, least < 0 ? reachAbove : reach));
+      high = Math.min(high, estimate + constants.arm(suggested * varianceFactor, reachAbove));
     } else if (!isWorstCase && !isRead) {
       low = least < 0 ? Bound.NO_LOW : low;
       high = Double.POSITIVE_INFINITY;

@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdHocSampleTest {
@@ -322,6 +323,33 @@ class AdHocSampleTest {
     assertThat(IntStream.range(0, 20))
         .filteredOn(seed -> holds(rowsOf(log.ask(query, seed, 40)).get(0).values().get(0), truth))
         .hasSizeGreaterThanOrEqualTo(19);
+  }
+
+  @Test
+  void mostSamplesOfSuchALogAreThoseOfOneWithAFiftiethOfItsTotal() {
+    Log dear = new Log(Traffic.EVEN);
+    Log plain = new Log(Traffic.EVEN);
+    IntStream.range(0, 200).forEach(any -> dear.add(0, 0, 50_000_000));
+    IntStream.range(0, 200).forEach(any -> plain.add(0, 0, 1000));
+    AdHocQuery query = query(JOB, "SELECT SUM(price) AS spend, MAX(price) AS most FROM events");
+
+    assertThat(IntStream.range(0, 20))
+        .filteredOn(
+            seed -> rowsOf(dear.ask(query, seed, 40)).equals(rowsOf(plain.ask(query, seed, 40))))
+        .hasSizeGreaterThan(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SUM(price)", "COUNT(*)"})
+  void aTotalHoldsThoughOneShortBurstOfAKnownKindHasMuchOfIt(String measure) {
+    Log log = new Log(Traffic.EVEN);
+    IntStream.range(0, 500).forEach(any -> log.add(0, 59, 1000));
+    long truth = log.truth.get("59")[measure.startsWith("SUM") ? 0 : 1];
+    AdHocQuery query = query(JOB, "SELECT " + measure + " AS x FROM events WHERE campaign = 59");
+
+    assertThat(IntStream.range(0, 40))
+        .filteredOn(seed -> holds(rowsOf(log.ask(query, seed, 80)).get(0).values().get(0), truth))
+        .hasSizeGreaterThanOrEqualTo(38);
   }
 
   @Test
