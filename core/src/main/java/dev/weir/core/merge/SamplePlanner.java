@@ -91,6 +91,7 @@ public final class SamplePlanner {
         sums.skipsAny() ? new StrayLearner(outliers.strays(), compiled, sums) : null;
     boolean mayHideAborts =
         !leadersHaveAnswered && outliers.emptyShare() == 0 && sums.emptyShare() == 0;
+    OutlierMemory feared = mayHideAborts ? outliers.withAMarker() : outliers;
     for (int q = 0; q < compiled.outputs().size(); q++) {
       CompiledJob.Output output = compiled.outputs().get(q);
       tooSmall.add(
@@ -100,7 +101,7 @@ public final class SamplePlanner {
       if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
         BitSet newGroups = ratioVariance.get(q).newGroups(groups);
-        histories.add(outliers.recall(q, output, sums, newGroups, now, strays, lastWhole[q]));
+        histories.add(feared.recall(q, output, sums, newGroups, now, strays, lastWhole[q]));
         if (compiled.job().bounds() == Job.Bounds.LEARNED) {
           tooSmall
               .get(q)

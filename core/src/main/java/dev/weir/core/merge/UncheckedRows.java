@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Finds the rows whose bounds are narrow only by an assumption that nothing has checked yet. No
- * useful bound could allow for what they may hide, so they are flagged and not widened.
+ * useful bound could allow for what they may hide, so they are flagged.
  */
 final class UncheckedRows {
 
