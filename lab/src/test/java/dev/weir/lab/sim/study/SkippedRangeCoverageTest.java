@@ -394,11 +394,11 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  void aRowThatMayHideAFirstAbortIsFlaggedUntilLeadersHaveAnswered() {
+  void aRowThatMayHideAFirstAbortIsCoveredAndFlaggedUntilLeadersHaveAnswered() {
     leadersAreSilent = true;
     runIntoAFirstAbort();
 
-    assertThat(narrow.share()).as("no narrow bound can cover it").isLessThan(STATED);
+    assertThat(rows.share()).isGreaterThan(STATED);
     assertThat(unflagged.answers()).isZero();
   }
 
