@@ -15,11 +15,15 @@ final class LoneGroupLumps {
   /** Many lone groups share a block by chance. They are a lump from this many deviations. */
   private static final double BEYOND_CHANCE = 4;
 
+  /** A lone group with more events than it can have blocks has had some of them together. */
+  private static final int FEWEST_IN_A_CLUMP = 4;
+
   private final SampledBlockLayout samples;
 
   // By slot, over the lone groups.
   private final double[] residuals;
   private final double[] squares;
+  private final double[] residualsOfClumps;
 
   private double largestOfOneGroup;
 
@@ -27,16 +31,18 @@ final class LoneGroupLumps {
     this.samples = samples;
     residuals = new double[samples.slots()];
     squares = new double[residuals.length];
+    residualsOfClumps = new double[residuals.length];
   }
 
   /** Adds a lone group, with the residuals that it left in the slots of some series. */
-  void add(SkippedSumEstimate group, double[] slots, BitSet series) {
+  void add(SkippedSumEstimate group, double events, double[] slots, BitSet series) {
     largestOfOneGroup = Math.max(largestOfOneGroup, group.highest());
     for (int n = series.nextSetBit(0); n >= 0; n = series.nextSetBit(n + 1)) {
       BlockVarianceEstimator blocks = samples.get(n);
       for (int slot = blocks.firstSlot(); slot < blocks.endSlot(); slot++) {
         residuals[slot] += slots[slot];
         squares[slot] += slots[slot] * slots[slot];
+        residualsOfClumps[slot] += events >= FEWEST_IN_A_CLUMP ? slots[slot] : 0;
       }
     }
   }
@@ -62,7 +68,7 @@ final class LoneGroupLumps {
       int first = samples.get(n).firstSlot();
       int end = samples.get(n).endSlot();
       double usual = Math.sqrt(Arrays.stream(squares, first, end).average().orElse(0));
-      double most = Arrays.stream(residuals, first, end).max().orElse(0);
+      double most = Arrays.stream(residualsOfClumps, first, end).max().orElse(0);
       largest = Math.max(largest, most > BEYOND_CHANCE * usual ? most : 0);
     }
     return largest;

@@ -209,7 +209,7 @@ final class SkippedRangeExtrapolator {
         samples.get(p).replicate(slots[source], replicates);
       }
       if (sum.isLone() && sums.allowsForLumps()) {
-        lumps[source].add(sum, slots[source], seenIn[source]);
+        lumps[source].add(sum, group.events(source), slots[source], seenIn[source]);
       }
       sum.setReplicates(replicates);
       Arrays.fill(replicates, 0);

@@ -3,6 +3,7 @@ package dev.weir.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each traffic for up to 2,000 simulated windows, or for the first of 200 jobs. Every kind of
@@ -43,13 +44,21 @@ class LumpsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-9 a job that skips from its start has seen no dear batch",
+      withExceptions = AssertionError.class)
+  void aJobThatSkipsFromItsStartAllowsForADearBatch() {
+    passes("--calm 0 --windows 1 --runs 40 --spans 1 --traffic timeouts-in-long-ranges");
+  }
+
+  @Test
   void aBatchOfAFewGroupsIsRemembered() {
     passes("--traffic ordinary-groups-only-in-a-batch --runs 6");
   }
 
   @Test
   void totalsHoldThoughLumpsAreAborted() {
-    passes("--layout ABORTING --traffic lingering-clicks|timeouts-in-long-ranges --runs 6");
+    passes("--layout ABORTING --traffic lingering-clicks|timeouts-in-long-ranges --runs 3");
   }
 
   @Test

@@ -122,6 +122,15 @@ class LearnedBoundsTest {
     assertThat(storedAs(draft, MergeDecision.METHOD_WITH_STRAYS - 1).canBeReplayed()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-63, the estimators from before job format 4 are gone",
+      withExceptions = AssertionError.class)
+  void aWindowThatSkippedUnderAnyKnownMethodIsReplayed() {
+    assertThat(storedAs(skipInPartitionOne(), MergeDecision.OLDEST_METHOD).canBeReplayed())
+        .isTrue();
+  }
+
   private MergeDecision storedAs(Merger.Draft draft, int method) {
     MergeDecision made = merger.decide(draft, 0);
     var stored =
