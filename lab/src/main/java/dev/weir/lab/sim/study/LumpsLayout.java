@@ -20,6 +20,7 @@ enum LumpsLayout {
   ABORTING;
 
   /** One window of the log, and the events in it that count. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Window(WindowPopulation log, long[] events) {}
 
   Window window(LumpyTraffic traffic, int index, SplittableRandom random) {
