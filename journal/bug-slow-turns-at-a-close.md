@@ -28,4 +28,7 @@ Found by the check of promises, in `burst-small --seed 3101`.
 
 **Left.** A close still takes about three turns, so a reader whose turns take over 0.3 s can miss it. Whether these causes explain the unread tails on whole cores (J-58) is not known.
 
-**Tests.** `SharedBacklogTest.helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread`, which was expected to fail, and three in `LendingTest`. The second and fifth fixes have none of their own.
+These fixes did not cure KNOWN-11. In its test a link gains 0.3 s of delay just before the close. The reader lends its last ranges at 0.3 and 0.45 s, over that same link, and helpers first fetch some of them at 1.44 s.
+Sampling them itself would take two round trips, and saving the partial two more, which is also too late.
+
+**Tests.** `SharedBacklogTest.helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread`, which was expected to fail, three in `LendingTest`, and `SlowTurnsTest`.

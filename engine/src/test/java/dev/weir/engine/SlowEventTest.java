@@ -9,10 +9,12 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread that works for minutes and notes no progress is taken for stuck, and ends its node. */
 class SlowEventTest {
@@ -30,12 +32,8 @@ class SlowEventTest {
   /** A walk over small events notes progress every 64 KiB. This event is four times as long. */
   @Test
   void matchingALongEventAgainstManyPatternsShowsThatItsThreadIsNotStuck() {
-    String anyMatches =
-        IntStream.range(0, 15)
-            .mapToObj("REGEXP(agent, 'app%d/[0-9]+')"::formatted)
-            .collect(joining(" OR "));
-    Job job = JobFile.parse(JOB.formatted(anyMatches));
-    byte[] value = ("{\"agent\":\"" + "x".repeat(256 << 10) + "\"}").getBytes(UTF_8);
+    Job job = withManyPatterns("app");
+    byte[] value = event(256 << 10);
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
     var started = new CompletableFuture<WorkerThread>();
     var progressInStep = new CompletableFuture<Long>();
@@ -56,5 +54,34 @@ class SlowEventTest {
       started.complete(worker);
       assertThat(progressInStep.join()).isGreaterThanOrEqualTo(15);
     }
+  }
+
+  /** A reader leaves a batch after a second, but only between events. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-22, many patterns on a huge event hold its reader up",
+      withExceptions = AssertionError.class)
+  void oneEventHoldsItsReaderForAtMostASecond() {
+    Job job = withManyPatterns("[a-z]+");
+    Decoder decoder = Decoders.of(job);
+    byte[] value = event(2 << 20);
+    byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
+    long beganNs = System.nanoTime();
+
+    decoder.decode(padded, 0, value.length, new Event(job.fields().size()));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - beganNs)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private static Job withManyPatterns(String start) {
+    String anyMatches =
+        IntStream.range(0, 15)
+            .mapToObj(n -> "REGEXP(agent, '%s%d/[0-9]+')".formatted(start, n))
+            .collect(joining(" OR "));
+    return JobFile.parse(JOB.formatted(anyMatches));
+  }
+
+  private static byte[] event(int characters) {
+    return ("{\"agent\":\"" + "x".repeat(characters) + "\"}").getBytes(UTF_8);
   }
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times count from the first window's end. Its deadline is 2 s later. */
 class MergerReplicaTest {
@@ -109,6 +110,17 @@ class MergerReplicaTest {
     writingMs = 3000;
     assertThat(publishAt(300)).containsExactly("late");
     assertThat(states).contains(ReplicaState.ABORTING);
+  }
+
+  /** Written once, it would come at 2.1 s. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-39, a large result that turns late is written twice",
+      withExceptions = AssertionError.class)
+  void aLargeResultThatJustMissesItsDeadlineIsOnlyJustLate() {
+    writingMs = 900;
+    assertThat(publishAt(1200)).containsExactly("late");
+    assertThat(states).doesNotContain(ReplicaState.ABORTING);
   }
 
   @Test
