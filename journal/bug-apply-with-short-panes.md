@@ -10,6 +10,7 @@ Seen in an independent check of a record of clients' requests.
 | Rivals fence each other, and all tried again within one pane | Each waits a random time, which doubles up to 16 s |
 | In a split, the producer could start from the deposed broker, and wait there until its transaction timed out | It starts from the job topic's proven leader. An export does likewise |
 
-**Cost.** A change fences the publishers twice, and writes one more claim to each ledger.
+**Cost.** A change fences the publishers twice, and writes one more claim to each ledger. Since that takes longer, each further attempt has 4 s more for its transaction, up to 16 s.
+If the command dies in such an attempt, results wait for that long.
 
 **Test.** `SlowChangerIT` shows the first cause. The second was found by reading, and the third in stack traces from `lab/promises/check split-arrival`. Neither has a test of its own.

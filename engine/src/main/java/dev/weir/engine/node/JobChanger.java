@@ -65,6 +65,7 @@ public final class JobChanger {
   private static final long LONGEST_JITTER_MS = 1000;
   private static final int MOST_ATTEMPTS = 20;
   private static final int MOST_DOUBLINGS = 4;
+private static final int MOST_STRETCH = 4;
 
   /** It fits in the part of the default heap that no table may take. */
   private static final long MOST_BYTES_OF_FILES = 256 << 20;
@@ -84,6 +85,7 @@ public final class JobChanger {
   private final LongSupplier clock;
   private final TopicNames topics;
   private Seam seam = Seam.EXACT;
+private int transactions;
 
   JobChanger(KafkaSettings kafka, Admin admin, TopicNames topics, LongSupplier clock) {
     this.kafka = kafka;
@@ -266,7 +268,9 @@ public final class JobChanger {
     awaitQuietMoment(job);
     // Looking first spares a rival that is just committing from being fenced.
     requireNoChangeAfter(last);
-    try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_CHANGES)) {
+    // On busy brokers the shortest transaction may never be long enough.
+    var timeouts = WriterTimeouts.OF_CHANGES.times(Math.min(++transactions, MOST_STRETCH));
+    try (var writer = new FencedWriter(kafka, id, () -> timeouts)) {
       writer.prepareAtLeadersOf(topics.job());
       writer.claim();
       requireNoChangeAfter(last);
