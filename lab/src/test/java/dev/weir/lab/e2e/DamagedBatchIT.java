@@ -3,6 +3,7 @@ package dev.weir.lab.e2e;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -35,6 +36,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of the job topic and of the results are damaged on some of three replicas, or on all. */
 class DamagedBatchIT {
@@ -120,6 +122,25 @@ class DamagedBatchIT {
       assertThat(whole).anyMatch(row -> row.get("kind").asText().equals("row"));
       assertThat(exportedBefore(site, "mended", untilMs))
           .containsExactlyInAnyOrderElementsOf(whole);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-45, a batch of the job topic that no replica has stops every start",
+      withExceptions = AssertionError.class)
+  void aLaterCopyOfTheJobStandsInForADamagedOne() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder).start();
+        Admin admin = kafka.settings().admin();
+        var producer = kafka.settings().producer(Map.of())) {
+      admin.createTopics(List.of(new NewTopic(TOPICS.job(), 1, (short) 1))).all().get();
+      producer.send(JOB.toRecord(JOB.job())).get();
+      producer.send(JOB.toRecord(JOB.job())).get();
+
+      damage(kafka, TOPICS.job(), "job_file", 0);
+
+      assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
+          .doesNotThrowAnyException();
     }
   }
 
