@@ -1,7 +1,10 @@
 package dev.weir.cli;
 
+import static dev.weir.cli.adhoc.TimeLimit.uptimeMs;
+
 import dev.weir.cli.adhoc.AnswerCsv;
 import dev.weir.cli.adhoc.NarrowingView;
+import dev.weir.cli.adhoc.TimeLimit;
 import dev.weir.core.adhoc.AdHocAnswer;
 import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.compose.AdHocQuery;
@@ -21,7 +24,6 @@ import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableRows;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -120,7 +122,9 @@ final class QueryCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try {
-      return answer();
+      var limit =
+          new TimeLimit(within == null ? Long.MAX_VALUE : JobFile.durationMs("--within", within));
+      return limit.enforceOn(() -> answer(limit));
     } catch (KafkaException e) {
       throw new SetupException("Cannot read the log: " + e.getMessage(), e);
     } catch (OutOfMemoryError e) {
@@ -134,10 +138,9 @@ final class QueryCommand implements Callable<Integer> {
             + " WEIR_JAVA_OPTS=-Xmx4g.");
   }
 
-  private int answer() {
+  private int answer(TimeLimit limit) {
     long fromMs = TimeArguments.parseMs("--from", from);
     long toMs = TimeArguments.parseMs("--to", to);
-    long limitMs = within == null ? Long.MAX_VALUE : JobFile.durationMs("--within", within);
     if (toMs <= fromMs || mostRounds < 1) {
       throw new SetupException(
           mostRounds < 1 ? "--rounds must be 1 or more." : "--to must be later than --from.");
@@ -153,7 +156,7 @@ final class QueryCommand implements Callable<Integer> {
       if (!acceptsDeletion) {
         evidence.whyNotWhole(query.openMs(), query.closeMs()).ifPresent(QueryCommand::refuse);
       }
-      Reading reading = read(kafka, input, query, limitMs);
+      Reading reading = read(kafka, input, query, limit);
       if (reading.located().trustsStamps() && !acceptsDeletion) {
         checkStamps(evidence.hasDeletedSince(query.openMs()));
       }
@@ -161,7 +164,7 @@ final class QueryCommand implements Callable<Integer> {
       if (answer.isExact()) {
         query
             .ofRestOfLog()
-            .ifPresent(rest -> answer.countLate(read(kafka, input, rest, limitMs).answer()));
+            .ifPresent(rest -> answer.countLate(read(kafka, input, rest, limit).answer()));
       }
       BillShortfalls shortfalls = judge(answer, evidence, job.tolerance());
       explainRange(query, input, reading.located());
@@ -269,11 +272,12 @@ final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  private Reading read(KafkaSettings kafka, AdHocInput input, AdHocQuery query, long limitMs) {
+  private Reading read(KafkaSettings kafka, AdHocInput input, AdHocQuery query, TimeLimit limit) {
+    limit.needsKafka(true);
     while (true) {
       AdHocInput.Located located = input.locate(query.openMs(), query.closeMs());
       requireStart(located);
-      Optional<AdHocAnswer> found = read(kafka, input, query, located, limitMs);
+      Optional<AdHocAnswer> found = read(kafka, input, query, located, limit);
       if (found.isPresent()) {
         return new Reading(located, found.get());
       }
@@ -290,7 +294,7 @@ final class QueryCommand implements Callable<Integer> {
       AdHocInput input,
       AdHocQuery query,
       AdHocInput.Located located,
-      long limitMs) {
+      TimeLimit limit) {
     boolean isWatched = Boolean.getBoolean("weir.terminal");
     boolean estimates = isWatched || within != null || mostRounds < Long.MAX_VALUE;
     var plan =
@@ -302,13 +306,14 @@ final class QueryCommand implements Callable<Integer> {
         view) {
       int ofProducers = input.stampedByProducers().size();
       long drawAtMs = 0;
-      while (!readers.isDone() && (readers.rounds() == 0 || uptimeMs() < limitMs)) {
+      while (!readers.isDone() && (readers.rounds() == 0 || !limit.isOver())) {
         readers.step(STEP);
+        limit.needsKafka(readers.rounds() == 0);
         if (input.stampedByProducers().size() > ofProducers) {
           return Optional.empty();
         }
         long nowMs = uptimeMs();
-        if (readers.rounds() == 0 && nowMs >= limitMs) {
+        if (readers.rounds() == 0 && limit.isOver()) {
           requireRegistry(query.job());
         }
         if (isWatched && readers.rounds() > 0 && nowMs >= drawAtMs) {
@@ -317,6 +322,7 @@ final class QueryCommand implements Callable<Integer> {
         }
       }
     }
+    limit.needsKafka(false);
     if (!acceptsDeletion && !readers.compactedAway().isEmpty()) {
       refuse(
           "Compaction may have removed events of this range from " + readers.compactedAway() + ".");
@@ -332,10 +338,6 @@ final class QueryCommand implements Callable<Integer> {
                 .formatted(address));
       }
     }
-  }
-
-  private static long uptimeMs() {
-    return ManagementFactory.getRuntimeMXBean().getUptime();
   }
 
   private void explain(AdHocQuery query, AdHocAnswer answer) {

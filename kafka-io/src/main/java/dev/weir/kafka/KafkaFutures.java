@@ -27,7 +27,9 @@ public final class KafkaFutures {
   /** The reply, or else Kafka's own exception, as a blocking call would have thrown it. */
   public static <T> T await(Future<T> reply) {
     try {
-      return reply.get();
+      T answer = reply.get();
+      ThreadProgress.note();
+      return answer;
     } catch (ExecutionException e) {
       throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e.getCause());
     } catch (InterruptedException e) {

@@ -65,7 +65,7 @@ public final class JobChanger {
   private static final long LONGEST_JITTER_MS = 1000;
   private static final int MOST_ATTEMPTS = 20;
   private static final int MOST_DOUBLINGS = 4;
-private static final int MOST_STRETCH = 4;
+  private static final int MOST_STRETCH = 4;
 
   /** It fits in the part of the default heap that no table may take. */
   private static final long MOST_BYTES_OF_FILES = 256 << 20;
@@ -85,7 +85,7 @@ private static final int MOST_STRETCH = 4;
   private final LongSupplier clock;
   private final TopicNames topics;
   private Seam seam = Seam.EXACT;
-private int transactions;
+  private int transactions;
 
   JobChanger(KafkaSettings kafka, Admin admin, TopicNames topics, LongSupplier clock) {
     this.kafka = kafka;

@@ -1,5 +1,4 @@
 package dev.weir.lab.stored;
-import org.apache.kafka.clients.producer.ProducerRecord;
 
 import static dev.weir.lab.stored.StoredJob.PATIENCE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Records a fixture for {@link StoredJobsIT}. The arguments are the {@code weir} of a built
