@@ -283,7 +283,7 @@ final class JobTopicMaintainer {
         spec.name(), refusalsByTopicAndSetting.get(List.of(spec.name(), setting)).message());
   }
 
-  private static Optional<String> valueOf(Config config, String setting) {
+  static Optional<String> valueOf(Config config, String setting) {
     return Optional.ofNullable(config.get(setting)).map(ConfigEntry::value);
   }
 

@@ -83,6 +83,7 @@ public final class ExpiryWatch implements RetryingThread.Work {
         hold.hold();
       } else if (!isOverdue && isUpToDate) {
         hold.release();
+
       }
 
       store.archive().setExpiring(isOverdue ? look(isStuck) : Optional.empty());

@@ -92,8 +92,7 @@ public record RetentionHold(KafkaSettings kafka, TopicNames topics) {
       }
     } catch (PolicyViolationException | InvalidConfigurationException refused) { // Or unauthorized.
       LOG.warn(
-          "Results may expire before they are rolled up, since Kafka will not change their retention: {}",
-          refused.getMessage());
+          "Kafka will not let this node set retention.ms={} on {}, which keep results for as long as they are not rolled up: {}", toMs, inOrder, refused.getMessage());
     }
     return isChanged;
   }
