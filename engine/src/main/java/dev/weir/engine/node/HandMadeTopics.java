@@ -69,7 +69,8 @@ final class HandMadeTopics {
 
   /** Junk in a topic that has already been put in order for the job does not make it another's. */
   void requireOwn(TopicSpec spec, Config config, Uuid id) {
-    boolean isInOrder = spec.unmetBy(name -> JobTopicMaintainer.valueOf(config, name).orElse(null)).isEmpty();
+    boolean isInOrder =
+        spec.unmetBy(name -> JobTopicMaintainer.valueOf(config, name).orElse(null)).isEmpty();
     if (spec.wasUsedFor(config)
         || (isInOrder && (accepted.contains(id) || ForeignTopics.hasWeirsBatchSize(config)))) {
       return;

@@ -19,7 +19,8 @@ final class OwnRecords {
       Pattern.compile(
           """
           \\{"kind":"(row|window|late)","query": | \\{"kind":"receipt"} | \\{"probe":true}
-          | \\{"job_file": | \\{"format":\\d+, | \\{"table_copied": | \\{"version":\\d+,"after":
+          | \\{"job_file": | \\{"format":\\d+, | \\{"table_copied": | \\{"misread":"\\w+","of_version":
+          | \\{"version":\\d+,"after":
           | \\{("topic":"[^"]*",)?"partition":\\d+,"offset":\\d+,"reason":
           | \\{"node":"[^"]*-[0-9a-f]{6}" | [^{]*-[0-9a-f]{6}$
           """,

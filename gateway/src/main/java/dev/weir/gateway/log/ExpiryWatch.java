@@ -83,7 +83,6 @@ public final class ExpiryWatch implements RetryingThread.Work {
         hold.hold();
       } else if (!isOverdue && isUpToDate) {
         hold.release();
-
       }
 
       store.archive().setExpiring(isOverdue ? look(isStuck) : Optional.empty());

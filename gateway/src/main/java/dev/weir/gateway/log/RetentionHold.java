@@ -92,7 +92,10 @@ public record RetentionHold(KafkaSettings kafka, TopicNames topics) {
       }
     } catch (PolicyViolationException | InvalidConfigurationException refused) { // Or unauthorized.
       LOG.warn(
-          "Kafka will not let this node set retention.ms={} on {}, which keep results for as long as they are not rolled up: {}", toMs, inOrder, refused.getMessage());
+          "Kafka will not let this node set retention.ms={} on {}, which keep results for as long as they are not rolled up: {}",
+          toMs,
+          inOrder,
+          refused.getMessage());
     }
     return isChanged;
   }

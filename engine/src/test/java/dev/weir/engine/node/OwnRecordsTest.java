@@ -1,0 +1,28 @@
+package dev.weir.engine.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.MisreadMark;
+import dev.weir.kafka.TopicNames;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class OwnRecordsTest {
+
+  private static final TopicNames TOPICS = new TopicNames("j");
+
+  @Test
+  void theMarksInAJobsTopicAreWeirsAndAnOrderIsNot() {
+    var misread = new MisreadMark("SOME_CAUSE", 1, "q", 0, 1000);
+
+    assertThat(isOwn(misread.toRecord(TOPICS).value())).isTrue();
+    assertThat(isOwn(JobHistory.finishedRecord(TOPICS, 1).value())).isTrue();
+    assertThat(isOwn("{\"state\":\"paid\"}".getBytes(UTF_8))).isFalse();
+  }
+
+  private static boolean isOwn(byte[] value) {
+    return OwnRecords.include(new ConsumerRecord<>(TOPICS.job(), 0, 0, null, value), TOPICS);
+  }
+}
