@@ -13,7 +13,7 @@ import java.util.TreeMap;
  *
  * @param newGroups those that had no row in the window before
  * @param outliers by {@link #place}, the residual of a block that was once an outlier. It also
- *     holds each {@link #lump} and {@link #runShare}.
+ *     holds each {@link #dip}, {@link #lump} and {@link #runShare}.
  * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
  *     each
  * @param tails by source, how often groups have had events far larger than their history predicted
@@ -56,6 +56,16 @@ public record GroupHistory(
 
   double outlier(int group, int source) {
     return outliers.isEmpty() ? 0 : outliers.getOrDefault(place(group, source), 0f);
+  }
+
+  /** In place of a source: its dips. */
+  static int dipsOf(int source) {
+    return source | 1 << 15;
+  }
+
+  /** By how much a block of cheap events, or of other groups', once fell short of the rest. */
+  double dip(int group, int source) {
+    return outlier(group, dipsOf(source));
   }
 
   /** The largest of recent windows' {@link LoneGroupLumps}. */

@@ -75,6 +75,9 @@ public record OutlierMemory(
   /** Until then, a sketch allows for runs that fill what this many ranges skipped. */
   private static final double RANGES_OF_UNMET_RUNS = 3;
 
+  /** A smaller group's own variance covers what a batch of cheap or other events takes from it. */
+  private static final double LEAST_SHARE_WITH_DIPS = 1.0 / 256;
+
   /** A lump or a run's share that has faded to this is forgotten. */
   private static final double NEGLIGIBLE = 1e-6;
 
@@ -156,6 +159,12 @@ public record OutlierMemory(
           recalled.put(
               GroupHistory.place(group.number(), source), (float) (SHARE_RECALLED * residual));
         }
+        int dips = GroupHistory.dipsOf(source);
+        double old = residuals.getOrDefault(LargestEventsReport.key(query, dips, group), 0f);
+        double dip = group.extrapolation(source).unshownPartOf(old);
+        if (dip > 0) {
+          recalled.put(GroupHistory.place(group.number(), dips), (float) dip);
+        }
       }
     }
     for (long place : shared(output, sums).keySet()) {
@@ -217,6 +226,9 @@ public record OutlierMemory(
       for (GroupSums group : sums.groups(compiled.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
           learn(next, LargestEventsReport.key(query, source, group), group.extrapolation(source));
+          int keyOfDips = LargestEventsReport.key(query, GroupHistory.dipsOf(source), group);
+          double share = group.events(source) / (double) sums.counts().eventsRead();
+          learnDips(next, keyOfDips, group.extrapolation(source), share);
         }
       }
     }
@@ -247,6 +259,18 @@ public record OutlierMemory(
 
   private static double keptOfAnOutlier(double exposure) {
     return ExponentialDecay.kept(1, HALF_LIFE * (exposure + 0.5));
+  }
+
+  private static void learnDips(
+      Map<Integer, Float> residuals, int key, SkippedSumEstimate seen, double shareOfEvents) {
+    if (seen.exposure() > 0) {
+      Float old = residuals.remove(key);
+      double faded = old == null ? 0 : old * keptOfAnOutlier(seen.exposure());
+      double dip = Math.max(faded, shareOfEvents < LEAST_SHARE_WITH_DIPS ? 0 : seen.dip());
+      if (dip > seen.eventWorth()) {
+        residuals.put(key, (float) dip);
+      }
+    }
   }
 
   private static void learn(Map<Integer, Float> residuals, int key, SkippedSumEstimate seen) {

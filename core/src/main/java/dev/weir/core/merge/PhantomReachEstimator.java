@@ -95,6 +95,11 @@ final class PhantomReachEstimator {
     return Math.max(ofTail, ofRareEvents(group));
   }
 
+  /** The reach of a skipped block that is worth far less than the estimate assumes. */
+  double ofDip(GroupSums group) {
+    return group.extrapolation(source).exposure() * history.dip(group.number(), source);
+  }
+
   /** The reach of the events that are so rare that the sample may show none in any group. */
   double ofRareEvents(GroupSums group) {
     return rare.of(group) / phantoms;

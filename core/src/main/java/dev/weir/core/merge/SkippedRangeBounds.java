@@ -162,8 +162,11 @@ final class SkippedRangeBounds {
     }
     SkippedSumEstimate skipped = group.extrapolation(source);
     ErrorMargins ofBlocks = skipped.arms(confidence, reach(group, source));
+    double ofDips = learned ? confidence.arm(0, reaches[source].ofDip(group)) : 0;
     double below =
-        Math.max(ofBlocks.below(), ofEmptyOffsets(group, skipped, confidence))
+        Math.max(
+                StrictMath.hypot(ofBlocks.below(), ofDips),
+                ofEmptyOffsets(group, skipped, confidence))
             + (learned ? 0 : skipped.thinAmount());
     return ofDecoding(group, source, confidence)
         .plus(new ErrorMargins(skipped.amount(), below, ofBlocks.above()));
@@ -322,7 +325,8 @@ final class SkippedRangeBounds {
 
     // As with a sum, a few large values skew it.
     double above = confidence.arm(variance, reachAbove) + Math.max(diluted * excess, ofBlock) / 2;
-    ErrorMargins ofBlocks = new ErrorMargins(0, confidence.arm(variance, diluted * mean), above);
+    double reachBelow = Math.max(diluted * mean, reaches[top].ofDip(group));
+    ErrorMargins ofBlocks = new ErrorMargins(0, confidence.arm(variance, reachBelow), above);
     ErrorMargins ofCount = ofDecoding(group, bottom, confidence);
     ErrorMargins all =
         ofBlocks

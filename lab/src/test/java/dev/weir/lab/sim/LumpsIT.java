@@ -52,6 +52,19 @@ class LumpsIT {
   }
 
   @Test
+  void lowerBoundsAllowForBatchesOfFreeEvents() {
+    passes("--traffic free-batches.* --runs 6 --spans 1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: SAMPLING-8 batches of free events are unknown until a sample meets one",
+      withExceptions = AssertionError.class)
+  void theFirstWindowThatSkipsAllowsForBatchesOfFreeEvents() {
+    passes("--windows 1 --runs 100 --spans 1 --read 10 --traffic free-batches");
+  }
+
+  @Test
   void aBatchOfAFewGroupsIsRemembered() {
     passes("--traffic ordinary-groups-only-in-a-batch --runs 6");
   }

@@ -82,6 +82,16 @@ record LumpyTraffic(
               LumpyTraffic::any,
               r -> lumps(1, 150, r, same -> event(100 + r.nextInt(1 << 15), 5, price(r)))),
           new LumpyTraffic(
+              "free-batches",
+              r -> event(0, 0, price(r)),
+              r -> lumps(4, 400, r, same -> event(0, 0, 0)),
+              10),
+          new LumpyTraffic(
+              "free-batches-of-another-group",
+              r -> event(0, 0, price(r)),
+              r -> lumps(4, 400, r, same -> event(1, 0, 0)),
+              10),
+          new LumpyTraffic(
               "all-clicks-in-a-batch",
               LumpyTraffic::any,
               r -> lumps(1, 150, r, same -> PackedEvent.asClick(event(r.nextInt(10), 0, 0)))),
