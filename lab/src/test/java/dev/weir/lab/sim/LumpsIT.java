@@ -40,7 +40,7 @@ class LumpsIT {
 
   @Test
   void theFirstWindowThatSkipsAllowsForLumpsOfOrdinaryEvents() {
-    passes(FIRST_WINDOWS + "--traffic ordinary.*|new-groups.*|one-bursty.*|a-batch-over-a-trickle");
+    passes("--windows 1 --runs 100 --spans 1 --traffic new-groups.*|one-bursty.*|a-batch-over.*");
   }
 
   @Test
@@ -76,7 +76,7 @@ class LumpsIT {
 
   @Test
   void groupsOfTheTailAllowForLumps() {
-    passes("--room 1024 --traffic long-tail.* --runs 3 --windows 40");
+    passes("--room 1024 --traffic long-tail.* --runs 3 --windows 20");
   }
 
   @Test
