@@ -17,4 +17,4 @@ code. It looks for late events after its range, and takes losses, doubts and sch
 before](bug-diluted-tolerance.md). A refused bill reads its input, and so does one of format 4 with any unused event. A total
 without a `COUNT(*)` may be degraded needlessly. In event time, unread input degrades earlier totals until its recount.
 
-**Tests.** `ExactnessIT`, `UnusedEventsTest`, `BillShortfallsTest`, `UnusedByGroupTest` and `QueryAndRemoveIT`.
+**Tests.** `ExactnessIT`, which also draws evictions and changes of the job, `UnusedEventsTest`, `BillShortfallsTest`, `UnusedByGroupTest` and `QueryAndRemoveIT`.

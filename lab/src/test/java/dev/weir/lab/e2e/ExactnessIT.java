@@ -6,18 +6,25 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.Wait;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,8 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Seeded stretches of sound, invalid and late events, tombstones, long names and outages. For each,
- * totals, {@code bill}, {@code recount} and {@code query} all give the truth, or all decline.
+ * Seeded stretches of sound, invalid and late events, tombstones, long names, floods of groups,
+ * outages and changes of the job. For each, totals, {@code bill}, {@code recount} and {@code query}
+ * all give the truth, or all decline.
  */
 class ExactnessIT {
   private static final double TOLERANCE = 0.01;
@@ -61,6 +69,30 @@ class ExactnessIT {
 
   private record Stretch(long fromMs, long toMs, List<Batch> batches) {}
 
+  /** More than a merger has room for in the least heap. */
+  private static final int FLOOD = 150_000;
+
+  /** A flood then comes all at once, however slowly it is made. */
+  private static final Map<String, Object> LARGE_BATCHES =
+      Map.of(
+          "compression.type",
+          "zstd",
+          "linger.ms",
+          60_000,
+          "batch.size",
+          64 << 20,
+          "buffer.memory",
+          256 << 20);
+
+  private static final List<UnaryOperator<String>> CHANGES =
+      List.of(
+          job -> job.replace("AS paid", "AS paid, MAX(price) AS dearest"),
+          job -> job.replace("deadline: 30s", "deadline: 20s"),
+          job ->
+              job.replaceAll(
+                  "    sql: (.*)shop(.*)shop\n",
+                  "$0  kinds:\n    deadline: 30s\n    sql: $1kind$2kind\n"));
+
   @TempDir private Path folder;
   private final int port = FreePorts.free();
   private Random random;
@@ -68,7 +100,7 @@ class ExactnessIT {
   private boolean onlyClicks;
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 3})
+  @ValueSource(longs = {0, 2, 3})
   void allFourGiveTheTruthOrAllDecline(long seed) throws Exception {
     random = new Random(seed);
     inEventTime = seed % 2 == 1;
@@ -77,22 +109,34 @@ class ExactnessIT {
         "SELECT shop, COUNT(*) AS n, SUM(price) AS paid FROM impressions %s GROUP BY TUMBLE(%sINTERVAL '10' SECOND), shop"
             .formatted(onlyClicks ? "WHERE kind = 'click'" : "", inEventTime ? "sold, " : "");
     try (Site site = new Site(folder, "30s", JOB.formatted(sql));
-        var producer = Impressions.producer(Map.of())) {
+        var producer = Impressions.producer(LARGE_BATCHES)) {
       site.createInput(2, "LogAppendTime");
-      ChildProcess node = site.startNodeOn(port);
+      try (TopicAdmin admin = new TopicAdmin(site.kafka())) {
+        admin.set(site.input(), Map.of("max.message.bytes", "16000000"));
+      }
+      ChildProcess node = startNode(site);
+      await().atMost(Site.PATIENCE).until(node::output, output -> output.contains("is running"));
       site.awaitWindows(all -> !all.isEmpty() && all.get(all.size() - 1).reasons().isEmpty());
 
       List<Stretch> stretches = new ArrayList<>();
       int down = random.nextInt(4);
+      int changed = (down + 1 + random.nextInt(3)) % 4;
       for (List<Batch> trouble : troubles()) {
         boolean isOutage = stretches.size() == down;
         if (isOutage) {
           node.kill();
         }
-        stretches.add(send(site, producer, trouble));
-        node = isOutage ? site.startNodeOn(port) : node;
+        stretches.add(send(site, producer, trouble, stretches.size() == changed));
+        node = isOutage ? startNode(site) : node;
       }
-      site.awaitWindowsPast(System.currentTimeMillis());
+      List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
+      long lastMs = stretches.get(stretches.size() - 1).fromMs;
+      if (onlyClicks) {
+        assertThat(windows)
+            .filteredOn(window -> window.windowStart() >= lastMs)
+            .flatMap(WindowSummary::reasons)
+            .contains("too_many_groups");
+      }
 
       assertThat(stretches).map(this::isWhole).contains(true, false);
       String asked =
@@ -100,6 +144,21 @@ class ExactnessIT {
               .replace("impressions", '"' + site.input() + '"');
       stretches.forEach(stretch -> check(site, stretch, asked));
     }
+  }
+
+  private ChildProcess startNode(Site site) {
+    site.limitHeap(inEventTime ? "2200m" : "192m");
+    ChildProcess node = site.startNodeOn(port);
+    site.limitHeap("512m");
+    return node;
+  }
+
+  private void change(Site site) {
+    String job = CHANGES.get(random.nextInt(CHANGES.size())).apply(site.jobText());
+    Site.succeed(site.start("apply", "--force", "--job", site.write("changed.yaml", job)));
+    JobManifest latest = JobHistory.read(site.kafka(), site.topics()).orElseThrow().latest();
+    assertThat(latest.jobVersion()).isEqualTo(2);
+    Wait.untilTime(latest.firstWindowMs());
   }
 
   private List<List<Batch>> troubles() {
@@ -117,6 +176,14 @@ class ExactnessIT {
     // Results date late events only roughly, so the stretch that is within the tolerance comes
     // last.
     Collections.shuffle(all.subList(0, all.size() - 1), random);
+    if (onlyClicks) { // Most of a flood is not selected, so that answers stay short.
+      all.add(
+          IntStream.range(0, FLOOD)
+              .mapToObj(
+                  i ->
+                      new Batch(i + "s".repeat(200), i % 500 == 0 ? "click" : "view", Flaw.NONE, 1))
+              .toList());
+    }
     return all;
   }
 
@@ -125,7 +192,8 @@ class ExactnessIT {
   }
 
   /** No two stretches share the time in which their windows are open. */
-  private Stretch send(Site site, Producer<String, String> producer, List<Batch> trouble) {
+  private Stretch send(
+      Site site, Producer<String, String> producer, List<Batch> trouble, boolean changes) {
     List<Batch> batches =
         new ArrayList<>(
             List.of(
@@ -137,12 +205,23 @@ class ExactnessIT {
     Wait.untilTime(fromMs);
     batches.stream()
         .filter(each -> each.flaw != Flaw.LATE)
+        .sorted(
+            Comparator.comparing(
+                each -> each.kind.equals("click"))) // A slow flood must not make them late.
         .forEach(each -> send(site, producer, each, System.currentTimeMillis()));
+    producer.flush();
+    if (changes) {
+      change(site);
+      batches.add(batch("large", "click", Flaw.NONE, 100));
+      send(site, producer, batches.get(batches.size() - 1), System.currentTimeMillis());
+    }
+    producer.flush();
     long toMs = nextBoundaryMs();
     Wait.untilTime(inEventTime ? toMs + LATENESS_MS : toMs);
     batches.stream()
         .filter(each -> each.flaw == Flaw.LATE)
         .forEach(each -> send(site, producer, each, fromMs));
+    producer.flush();
     return new Stretch(fromMs, toMs, batches);
   }
 
@@ -157,9 +236,8 @@ class ExactnessIT {
                       batch.shop, batch.kind, batch.flaw == Flaw.BAD_PRICE ? 101 : 7, timeMs);
         };
     for (int i = 0; i < batch.count; i++) {
-      var unused = producer.send(new ProducerRecord<>(site.input(), value));
+      var unused = producer.send(new ProducerRecord<>(site.input(), i % 2, null, value));
     }
-    producer.flush();
   }
 
   private static long nextBoundaryMs() {
@@ -231,14 +309,31 @@ class ExactnessIT {
           .as(() -> stretch + command.output())
           .isEqualTo(isWhole ? 0 : 1);
       if (isWhole) {
-        truth.forEach(
-            (shop, events) ->
-                assertThat(command.output())
-                    .contains("\"%s\",%d,".formatted(shop, events), "," + 7 * events));
+        assertThat(printed(command.output())).isEqualTo(truth);
       } else {
         assertThat(command.output()).contains("--accept");
       }
     }
+  }
+
+  /** Each shop's count in some CSV, which must be a seventh of its sum. */
+  private static Map<String, Integer> printed(String output) {
+    List<String> header =
+        List.of(
+            output
+                .lines()
+                .filter(line -> line.startsWith("from,"))
+                .findFirst()
+                .orElseThrow()
+                .split(",", -1));
+    Map<String, Integer> counts = new HashMap<>();
+    for (String row : BillsIT.rowsOf(output).toList()) {
+      String[] cells = row.replace("\"", "").split(",", -1);
+      int count = Integer.parseInt(cells[header.indexOf("n")]);
+      assertThat(Integer.parseInt(cells[header.indexOf("paid")])).isEqualTo(7 * count);
+      counts.merge(cells[header.indexOf("shop")], count, Integer::sum);
+    }
+    return counts;
   }
 
   /** Each shop's count, if its total is called exact. It throws while input is missing. */
