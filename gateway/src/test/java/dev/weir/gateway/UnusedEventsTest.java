@@ -5,6 +5,7 @@ import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.sample.UnusedByGroup.Counts;
 import dev.weir.engine.result.UnusedGroupsRecord;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late and invalid events show in every total that may lack them. Each window has 5,000 events. */
 class UnusedEventsTest {
@@ -250,6 +252,19 @@ class UnusedEventsTest {
             .at("/rows/0");
 
     assertThat(row.at("/pace/spend").asLong()).isEqualTo(60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-23, results before format 5 do not say whose an unused event was",
+      withExceptions = AssertionError.class)
+  void aSmallGroupOfAnOlderJobIsNotCalledWholeIfItMayHaveLostHalf() throws Exception {
+    log.change(store, 1, file -> file, JobFileRules.ofFormat(4));
+    served.add(withInvalid(window(1).row("small", "east", Log.exact(1), 1, 0), 1).commit());
+
+    JsonNode total = served.get(Served.PACING + "totals?campaign_id=small&" + range(1, 2)).json();
+
+    assertThat(total.at("/rows/0/degraded").asBoolean(true)).isTrue();
   }
 
   @Test

@@ -88,17 +88,17 @@ public final class BillShortfalls {
   }
 
   /** Events that the query does not select hide no shortfall among those that it does. */
-  private double shareOf(Shortfall shortfall) {
+  private double shareOf(Shortfall shortfall, double tolerance) {
     return switch (shortfall.cause()) {
       case LATE_INPUT -> shortfall.shareOf(selected);
-      case INVALID_INPUT -> invalidShare();
+      case INVALID_INPUT -> invalidShare(tolerance);
       default -> shortfall.shareOf(events);
     };
   }
 
-  private double invalidShare() {
-    double invalid = parts.stream().mapToDouble(ExactTotals::ownInvalid).sum();
-    return invalid / Math.max(1, (double) selected + invalid);
+  private double invalidShare(double tolerance) {
+    long invalid = sum(part -> part.ownInvalid(tolerance));
+    return Tolerance.shareOf(invalid, selected + invalid);
   }
 
   public List<Shortfall> all() {
@@ -110,7 +110,7 @@ public final class BillShortfalls {
   }
 
   private boolean isBeyond(double tolerance, List<Shortfall> open) {
-    return open.stream().mapToDouble(this::shareOf).sum() > tolerance;
+    return open.stream().mapToDouble(each -> shareOf(each, tolerance)).sum() > tolerance;
   }
 
   /** Empty if they are within the tolerance, and otherwise perhaps a sentence on whose they are. */

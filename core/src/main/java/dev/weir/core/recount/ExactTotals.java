@@ -283,8 +283,8 @@ public final class ExactTotals {
     owner.release();
   }
 
-  double ownInvalid() {
-    return (double) ownInvalid + nearby.ownEvents();
+  long ownInvalid(double tolerance) {
+    return ownInvalid + nearby.ownEvents(tolerance);
   }
 
   GroupShares byGroup() {

@@ -3,17 +3,17 @@ package dev.weir.core.recount;
 import dev.weir.core.job.Tolerance;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
- * Shares out the invalid events that came {@linkplain InvalidTiming#NEARBY near} a bill's range.
- * Other windows take as much of a pane's junk as they have of its events, and the bill takes the
- * rest. If it took all, a long lateness would turn a trickle of junk into a refusal.
+ * The invalid events that came {@linkplain InvalidTiming#NEARBY near} a bill's range. All may be
+ * its own. But other windows take a steady trickle that is within their own tolerance, since a long
+ * lateness would otherwise turn that into a refusal.
  */
 final class NearbyJunk {
   private static final class Pane {
     long junk;
     long elsewhere;
-    long all;
   }
 
   private final Map<Long, Pane> panes = new TreeMap<>();
@@ -25,12 +25,10 @@ final class NearbyJunk {
 
   void addJunk() {
     inHand.junk++;
-    inHand.all++;
   }
 
   void add(EventTiming valid) {
     inHand.elsewhere += valid == EventTiming.ELSEWHERE ? 1 : 0;
-    inHand.all++;
   }
 
   void absorb(NearbyJunk other) {
@@ -39,15 +37,29 @@ final class NearbyJunk {
           beginPane(startMs);
           inHand.junk += theirs.junk;
           inHand.elsewhere += theirs.elsewhere;
-          inHand.all += theirs.all;
         });
   }
 
-  /** The bill's part, which is above 0 if there was any junk. */
-  double ownEvents() {
-    return panes.values().stream()
-        .mapToDouble(
-            pane -> (double) pane.junk * Tolerance.shareOf(pane.all - pane.elsewhere, pane.all))
-        .sum();
+  /** The bill's part. */
+  long ownEvents(double tolerance) {
+    long junk = sum(pane -> pane.junk);
+    long elsewhere = sum(pane -> pane.elsewhere);
+    long steady =
+        sum(
+            pane -> {
+              double inOtherPanes = Tolerance.shareOf(junk - pane.junk, elsewhere - pane.elsewhere);
+              double expected = Math.min(tolerance, inOtherPanes) * (double) pane.elsewhere;
+              return Math.min(pane.junk, (long) Math.ceil(withChance(expected)));
+            });
+    return junk - Math.min(steady, (long) (tolerance * (double) elsewhere));
+  }
+
+  /** Three standard deviations above a count of independent events. */
+  private static double withChance(double events) {
+    return events + 3 * Math.sqrt(events);
+  }
+
+  private long sum(ToLongFunction<Pane> count) {
+    return panes.values().stream().mapToLong(count).sum();
   }
 }

@@ -32,15 +32,15 @@ final class SourceShares {
     long invalid;
     long late;
 
-    double unused(ShortfallCause cause) {
+    long unused(ShortfallCause cause, double tolerance) {
       return switch (cause) {
-        case INVALID_INPUT -> (double) invalid + nearby.ownEvents();
-        case LATE_INPUT -> (double) late;
+        case INVALID_INPUT -> invalid + nearby.ownEvents(tolerance);
+        case LATE_INPUT -> late;
         default -> 0;
       };
     }
 
-    double shareOf(double unused, long inDoubt) {
+    double shareOf(long unused, long inDoubt) {
       double selected = Math.max(1.0, (double) (used + invalid + late));
       return unused / selected + inDoubt / Math.max(selected, (double) read);
     }
@@ -163,17 +163,18 @@ final class SourceShares {
     for (var each : bySubset.entrySet()) {
       SourceSubset subset = each.getKey();
       Counts counts = each.getValue();
-      double unused =
-          shortfalls.stream().map(Shortfall::cause).distinct().mapToDouble(counts::unused).sum();
+      long unused =
+          shortfalls.stream()
+              .map(Shortfall::cause)
+              .distinct()
+              .mapToLong(cause -> counts.unused(cause, tolerance))
+              .sum();
       long inDoubt =
           shortfalls.stream().mapToLong(its -> its.doubt().mostOf(subset.sources())).sum();
       if (counts.shareOf(unused, inDoubt) > tolerance) {
         return Optional.of(
             "%d of them are of %s, on which alone some columns rest, beside %d that are used."
-                .formatted(
-                    (long) Math.ceil(unused) + inDoubt,
-                    subset.name().replace(",", " and "),
-                    counts.used));
+                .formatted(unused + inDoubt, subset.name().replace(",", " and "), counts.used));
       }
     }
     return Optional.empty();

@@ -267,11 +267,8 @@ class BillShortfallsTest {
   }
 
   @Test
-  void junkAmongOtherWindowsEventsRefusesABillOnlyIfEveryEventMatters() {
-    BillShortfalls bill = quietWindow(2, " junk");
-
-    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
-    assertThatThrownBy(() -> bill.requireWithin(0, List.of()))
+  void aBurstOfJunkAmongOtherWindowsEventsMayBeABillsOwn() {
+    assertThatThrownBy(() -> quietWindow(2, " junk").requireWithin(0.001, List.of()))
         .hasMessageContaining("invalid_input");
   }
 
