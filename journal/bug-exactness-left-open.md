@@ -1,4 +1,4 @@
-# What exact answers still cannot show (J-17 to J-78)
+# What exact answers still cannot show (J-18 to J-78)
 
 An audit of the limits that the documents stated listed these. None is fixed. They were weighed by reading the code, and no fix was built.
 
@@ -9,7 +9,6 @@ An audit of the limits that the documents stated listed these. None is fixed. Th
 | J-32: a result lacks a delayed producer's events, unflagged | At the deadline the log is the same as if that producer were idle. Only flagging every result holds for both. Totals and bills count the events once they come |
 | J-23: totals before format 5 are not judged by group | Those results name no unused event's group. Charging each group with all of them would let one junk record degrade every small group's past, at the upgrade. Bills read the input instead |
 | J-75, J-64: old totals turn degraded, and a bill from results alone may be refused needlessly | Results date late events only roughly, and before format 4 not at all. While the input lasts, `bill` reads it before it refuses, and so agrees with `recount` |
-| J-17: a schema that came and went unread | The registry answers for it as for junk, and no node has a copy |
 | J-18: a node from before format 3 publishes into a later job | Its code is released, and its records name no job |
 
 ## A fix needs a new stored format

@@ -10,6 +10,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.JobFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -193,6 +194,52 @@ class BillsIT {
     String audit = site.run("recount", options);
     assertThat(rowsOf(site.run("bill", options))).isEqualTo(rowsOf(audit).toList());
     return audit;
+  }
+
+  @Test
+  void aBillOfOnlyExtremesDoesNotRestOnWhatAnOlderFormatSaved() throws Exception {
+    String job =
+        """
+        topic: impressions
+        fields: {campaign_id: {type: text}, cost_micros: {type: integer}}
+        queries:
+          dearest:
+            deadline: 2s
+            sql: SELECT campaign_id, MAX(cost_micros) AS most FROM impressions GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign_id
+        """;
+    try (Site site = new Site(folder, "30s", job);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      long fromMs = System.currentTimeMillis() / Site.WINDOW_MS * Site.WINDOW_MS;
+      var manifest =
+          Map.of(
+              "job_file",
+              site.jobText(),
+              "first_window",
+              fromMs,
+              "seed",
+              1,
+              "shards",
+              1,
+              "format",
+              4);
+      admin.createTopics(List.of(new NewTopic(site.topics().job(), 1, (short) 1))).all().get();
+      producer
+          .send(
+              new ProducerRecord<>(
+                  site.topics().job(),
+                  "job",
+                  new String(JsonRecords.write(manifest), StandardCharsets.UTF_8)))
+          .get();
+      new Impressions(site.input()).send(producer, 100, 1);
+      long toMs = System.currentTimeMillis() + 1;
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindowsPast(toMs);
+
+      assertThat(site.run("bill", "--from", fromMs, "--to", toMs))
+          .contains("Reading the input", "\"c0\"");
+    }
   }
 
   /** The impressions in the bill from a time until now. */
