@@ -10,7 +10,7 @@ bills and recounts, which took the same wrong row from the table's history.
 **Fix.** `MisreadSearch` looks for evidence when a node starts, and before a bill or a query. `HistoryAudit` compares the steps that an older build wrote with the records at
 their offsets, for misread values, dropped or surviving rows, rivals out of order, and outages with lost records. Kept Protobuf schemas show which fields are wrappers. Nodes
 record each find as a `MisreadMark` in the job topic, and raise the job's format. Totals of that time are `misread`. A bill reads the input, with the rows that the table's
-topic shows. `IS NULL` of an expression that may fail now counts as a misreading in the text.
+topic shows, and is refused if one of those is unknown. At first the tolerance applied, and an independent trial got a bill that lacked a small advertiser. `IS NULL` of an expression that may fail now counts as a misreading in the text.
 
 **Cost.** While a job has a version from before format 5, each start of a node reads its tables' histories in the background, and a gateway waits up to 10 s for that.
 

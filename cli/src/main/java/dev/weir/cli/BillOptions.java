@@ -14,6 +14,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
 import dev.weir.engine.table.PastRows;
+import dev.weir.engine.table.RowsOfTheTime;
 import dev.weir.kafka.KafkaSettings;
 import java.util.List;
 import java.util.Optional;
@@ -77,10 +78,17 @@ final class BillOptions {
     boolean believesResults = !misread.exist() || accepted.contains(ShortfallCause.MISREAD);
     JobHistory history = believesResults ? stored : misread.readRightly();
     SchemaArchive.restore(settings, history);
+    var ofTopics =
+        new RowsOfTheTime(
+            settings,
+            Optional.of(history),
+            history.marks().isEmpty()
+                ? List.of()
+                : history.versions().stream().map(history::outline).toList());
     if (believesResults) {
       PastRows.offer(settings, history);
     } else {
-      PastRows.offerUnlessWrong(settings, history);
+      PastRows.offerUnlessWrong(settings, history, ofTopics);
     }
     SchemaArchive.doNotWaitForFormerRegistries(history);
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
@@ -98,6 +106,10 @@ final class BillOptions {
         && (shortfalls.needsInput(tolerance, accepted)
             || (lacksGroups && (shortfalls.restsOnCounts(accepted) || hasOnlyExtremes(bill))))) {
       totals = readIfWhole(settings, bill).orElse(totals);
+    }
+    if (!accepted.contains(ShortfallCause.INVALID_INPUT)
+        && totals.stream().anyMatch(each -> each.invalid() > 0)) {
+      ofTopics.requireThatNoneLacked("Add --accept misread to take the results as they are.");
     }
     judge(settings, history, totals, tolerance);
     if (!shortfallOptions.unknownSchemasAreInvalid()) {

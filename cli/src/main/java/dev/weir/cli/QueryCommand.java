@@ -191,7 +191,7 @@ final class QueryCommand implements Callable<Integer> {
       note("Tables that follow a topic have the rows that they have now, for all of the range.");
       return query;
     }
-    RowsOfTheTime rows = evidence.rowsOf(tables, query.openMs(), query.closeMs());
+    RowsOfTheTime rows = evidence.rowsOf(query.job(), query.openMs(), query.closeMs());
     RowsOfPanes.offer(query.job().namespace(), rows);
     tables.forEach(table -> rows.find(table, rows.rowsMsOf(query.openMs()))); // It fails early.
     pastRows = Optional.of(rows);
@@ -217,14 +217,11 @@ final class QueryCommand implements Callable<Integer> {
 
   /** As for a recount whose rows are gone, no tolerance applies. */
   private void requireRows(AdHocAnswer answer) {
-    List<String> tables = pastRows.map(RowsOfTheTime::tablesThatLackedRows).orElse(List.of());
-    if (!tables.isEmpty()
-        && answer.read().invalid() > 0
+    if (answer.read().invalid() > 0
         && !shortfallOptions.accepted().contains(ShortfallCause.INVALID_INPUT)) {
-      throw new SetupException(
-          ("Some rows that %s had in this range are no longer known. Give --present-rows to join"
-                  + " today's, or --accept invalid_input to leave their events out.")
-              .formatted(String.join(" and ", tables)));
+      String advice =
+          "Give --present-rows to join today's, or --accept invalid_input to leave their events out.";
+      pastRows.ifPresent(rows -> rows.requireThatNoneLacked(advice));
     }
   }
 

@@ -8,6 +8,7 @@ import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.engine.MisreadMark;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
@@ -15,6 +16,7 @@ import dev.weir.kafka.JsonRecords;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -150,6 +152,19 @@ class ChangedJobTest {
     served.add(window(0, 5).commit());
     log.change(store, 1, file -> file.replace("max: 1000000", "max: 1000000, optional: true"));
     served.add(window(1, 7).commit());
+  }
+
+  @Test
+  void aMarkThatComesLaterTakesTheBoundOnlyFromTotalsOfItsTime() throws Exception {
+    served.add(window(0, 5).commit());
+    served.add(window(1, 7).commit());
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(12)));
+
+    store.disbelieve(
+        Set.of(new MisreadMark("WRONG_ROW", 1, "pacing", START + WINDOW, Long.MAX_VALUE)));
+
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(bound(12, 0, null)));
+    assertThat(total(TOTALS + "&to=" + (START + WINDOW), "spend")).isEqualTo(json(exact(5)));
   }
 
   @Test

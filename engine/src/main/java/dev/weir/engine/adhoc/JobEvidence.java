@@ -19,7 +19,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
-import dev.weir.query.table.FollowedTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +72,8 @@ public final class JobEvidence {
     }
   }
 
-  /** The rows of some tables for the events that came in [fromMs, toMs). */
-  public RowsOfTheTime rowsOf(List<FollowedTable> tables, long fromMs, long toMs) {
+  /** The rows of a query's tables for the events that came in [fromMs, toMs). */
+  public RowsOfTheTime rowsOf(Job asking, long fromMs, long toMs) {
     long roomBytes = Runtime.getRuntime().maxMemory() / 2;
     return new RowsOfTheTime(
         kafka,
@@ -83,7 +82,7 @@ public final class JobEvidence {
                 its.with(
                     new MisreadSearch(kafka, its, roomBytes)
                         .find(its.between(fromMs, toMs), any -> true))),
-        tables);
+        List.of(asking));
   }
 
   private long sourcesIn(List<String> ofJob) {

@@ -55,7 +55,13 @@ final class DatedRows {
     rows = new TableRows(table);
   }
 
-  static TableRows read(TableTopic topic, FollowedTable table, long nowMs) {
+  /**
+   * Reads the whole topic.
+   *
+   * @param joinedMs when a job first joined a topic of this name, which may have been an earlier
+   *     one
+   */
+  static TableRows read(TableTopic topic, FollowedTable table, long joinedMs, long nowMs) {
     var dated = new DatedRows(table);
     try (var scan = new TopicScan(topic, dated.parser)) {
       dated.takeAll(scan, nowMs);
@@ -64,7 +70,7 @@ final class DatedRows {
           scan.isTrimmed() || dated.lostUntilMs == 0
               ? dated.lostUntilMs
               : Math.min(dated.lostUntilMs, nowMs - topic.tombstoneLifeMs());
-      dated.stateDoubts(untracedUntilMs, scan.isTrimmed());
+      dated.stateDoubts(untracedUntilMs, scan.isTrimmed(), joinedMs);
     }
     return dated.rows;
   }
@@ -117,11 +123,16 @@ final class DatedRows {
     firstMs = Math.min(firstMs, timeMs);
   }
 
-  private void stateDoubts(long untracedUntilMs, boolean isTrimmed) {
+  private void stateDoubts(long untracedUntilMs, boolean isTrimmed, long joinedMs) {
     if (parser.rowsHaveKeys()) {
       rows.apply(List.of(new RowChange(parser.namelessKey(), null, 0))); // It is junk, and no row.
     }
-    if (hasChanged || lostUntilMs > 0) {
+    if (joinedMs < firstMs) {
+      state(
+          parser.lostOfAnyJoinKey(),
+          0,
+          Math.min(firstMs, Long.MAX_VALUE / 2) + Sweep.LONGEST_REFILL_MS);
+    } else if (hasChanged || lostUntilMs > 0) {
       state(parser.lostOfAnyJoinKey(), 0, firstMs);
     } else { // As in a job, the only rows that a table has had hold before it was filled too.
       rows.allVersions().toList().forEach(row -> state(row, 0, firstMs));

@@ -51,14 +51,15 @@ public final class PastRows {
 
   /** Lets this process decode the past events of a job, without a node. */
   public static RowsOfPanes.Offer offer(KafkaSettings kafka, JobHistory history) {
-    return offer(kafka, history, /* guesses= */ false, /* isAsNodesSaw= */ true);
+    return offer(kafka, history, /* guesses= */ false, Optional.empty());
   }
 
   /**
    * The same, but where the history is marked as wrong, the rows are those that the topic shows.
    */
-  public static RowsOfPanes.Offer offerUnlessWrong(KafkaSettings kafka, JobHistory history) {
-    return offer(kafka, history, /* guesses= */ false, /* isAsNodesSaw= */ false);
+  public static RowsOfPanes.Offer offerUnlessWrong(
+      KafkaSettings kafka, JobHistory history, RowsOfTheTime instead) {
+    return offer(kafka, history, /* guesses= */ false, Optional.of(instead));
   }
 
   /**
@@ -66,22 +67,19 @@ public final class PastRows {
    * takes no rows for them. It still throws for a pane whose rows are gone.
    */
   public static RowsOfPanes.Offer offerOrGuess(KafkaSettings kafka, JobHistory history) {
-    return offer(kafka, history, /* guesses= */ true, /* isAsNodesSaw= */ true);
+    return offer(kafka, history, /* guesses= */ true, Optional.empty());
   }
 
   private static RowsOfPanes.Offer offer(
-      KafkaSettings kafka, JobHistory history, boolean guesses, boolean isAsNodesSaw) {
+      KafkaSettings kafka, JobHistory history, boolean guesses, Optional<RowsOfTheTime> instead) {
     Map<String, PastRows> byId = new ConcurrentHashMap<>();
-    Map<String, RowsOfTheTime> instead = new ConcurrentHashMap<>();
+
     LongSupplier room = () -> Runtime.getRuntime().maxMemory() / 4 / byId.size();
     return RowsOfPanes.offer(
         history.outline(history.latest()).namespace(),
         (table, paneMs) -> {
-          if (!isAsNodesSaw && RowsOfTheTime.isWrong(history, table, paneMs)) {
-            return instead
-                .computeIfAbsent(
-                    table.id(), any -> new RowsOfTheTime(kafka, Optional.empty(), List.of(table)))
-                .find(table, paneMs);
+          if (instead.isPresent() && RowsOfTheTime.isWrong(history, table, paneMs)) {
+            return instead.get().find(table, paneMs);
           }
           PastRows past = byId.computeIfAbsent(table.id(), any -> new PastRows(kafka, table, room));
           return guesses && past.find(paneMs).isEmpty() && !past.isGone(paneMs)
@@ -93,6 +91,15 @@ public final class PastRows {
   /** It never waits. */
   Optional<TableRows> inMemory(long paneMs) {
     return kept.stream().flatMap(each -> each.history.rowsAt(paneMs).stream()).findAny();
+  }
+
+  /** How far the chapter in memory that has a pane was settled when it was read. */
+  long settledMs(long paneMs) {
+    return kept.stream()
+        .filter(each -> each.history.rowsAt(paneMs).isPresent())
+        .mapToLong(each -> each.history.settledMs())
+        .min()
+        .orElse(paneMs);
   }
 
   /** Whether a search has shown that a pane's rows are no longer kept. */

@@ -1,5 +1,6 @@
 package dev.weir.engine.table;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Misreading;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -12,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -24,43 +25,58 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  */
 public final class RowsOfTheTime implements RowsOfPanes.Finder {
 
+  private record Converted(TableRows rows, long toPaneMs) {}
+
   private final class Past {
     final FollowedTable table;
-    final PastRows recorded;
-    final Set<JobManifest> versions;
+
+    /** By the number of each version of the job, its table whose history serves for this one. */
+    final Map<Integer, FollowedTable> joined = new HashMap<>();
+
+    private final Map<TableRows, Converted> converted = new WeakHashMap<>();
+    private long firstJoinedMs = Long.MAX_VALUE;
     private volatile long unsettledFromMs = Long.MAX_VALUE;
     private volatile TableRows dated;
 
-    Past(FollowedTable table, int tables) {
+    Past(FollowedTable table, Job asking) {
       this.table = table;
-      recorded = new PastRows(kafka, table, () -> Runtime.getRuntime().maxMemory() / 4 / tables);
-      versions =
-          history.stream()
-              .flatMap(
-                  job ->
-                      job.versions().stream()
-                          .filter(
-                              version ->
-                                  FollowedTable.of(job.outline(version)).stream()
-                                      .anyMatch(its -> its.id().equals(table.id()))))
-              .collect(Collectors.toSet());
+      for (JobManifest version : history.map(JobHistory::versions).orElse(List.of())) {
+        Job job = history.orElseThrow().outline(version);
+        for (FollowedTable its : FollowedTable.of(job)) {
+          if (its.topic().equals(table.topic())) {
+            // A job begins at some time within its first window.
+            firstJoinedMs = Math.min(firstJoinedMs, version.firstWindowMs() + job.windowLengthMs());
+          }
+          if (table.canBeMadeOf(its, asking)) {
+            joined.put(version.jobVersion(), its);
+          }
+        }
+      }
     }
 
-    boolean wasJoinedAt(long timeMs) {
+    Optional<FollowedTable> joinedAt(long timeMs) {
       return history
           .map(job -> job.at(timeMs))
-          .filter(version -> timeMs >= version.firstWindowMs() && versions.contains(version))
-          .isPresent();
+          .filter(version -> timeMs >= version.firstWindowMs())
+          .map(version -> joined.get(version.jobVersion()));
     }
 
     Optional<TableRows> recordedAt(long paneMs) {
+      FollowedTable its = joinedAt(paneMs).orElse(null);
       if (paneMs >= unsettledFromMs
-          || !wasJoinedAt(paneMs)
+          || its == null
           || isWrong(history.orElseThrow(), table, paneMs)) {
         return Optional.empty();
       }
+      PastRows recorded =
+          histories.computeIfAbsent(
+              idOf(its),
+              any ->
+                  new PastRows(
+                      kafka, its, () -> Runtime.getRuntime().maxMemory() / 4 / histories.size()));
       try {
-        Optional<TableRows> found = recorded.find(paneMs);
+        Optional<TableRows> found =
+            idOf(its).equals(idOf(table)) ? recorded.find(paneMs) : convert(recorded, paneMs);
         if (found.isEmpty() && !recorded.isGone(paneMs)) {
           unsettledFromMs = paneMs;
         }
@@ -71,10 +87,27 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
       }
     }
 
+    /** The latest chapter may grow, so a copy serves only the panes that were settled by then. */
+    private synchronized Optional<TableRows> convert(PastRows recorded, long paneMs) {
+      synchronized (recorded) {
+        return recorded
+            .find(paneMs)
+            .map(
+                rows ->
+                    converted.compute(
+                            rows,
+                            (any, known) ->
+                                known != null && paneMs <= known.toPaneMs
+                                    ? known
+                                    : new Converted(rows.as(table), recorded.settledMs(paneMs)))
+                        .rows);
+      }
+    }
+
     synchronized TableRows dated() {
       if (dated == null) {
         try (var topic = KafkaTableTopic.of(kafka, table)) {
-          dated = DatedRows.read(topic, table, System.currentTimeMillis());
+          dated = DatedRows.read(topic, table, firstJoinedMs, System.currentTimeMillis());
         } catch (UnknownTopicOrPartitionException e) {
           throw new SetupException(TableSnapshot.lacksTopic(table), e);
         }
@@ -86,14 +119,21 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
   private final KafkaSettings kafka;
   private final Optional<JobHistory> history;
   private final Map<String, Past> byId = new HashMap<>();
+  private final Map<String, PastRows> histories = new ConcurrentHashMap<>();
   private final Map<FollowedTable, String> ids = new ConcurrentHashMap<>();
 
-  /** The history is that of the job in the tables' namespace, if there is one. */
-  public RowsOfTheTime(
-      KafkaSettings kafka, Optional<JobHistory> history, List<FollowedTable> tables) {
+  /** For some jobs' tables. The history is that of their namespace, if there is one. */
+  public RowsOfTheTime(KafkaSettings kafka, Optional<JobHistory> history, List<Job> asking) {
     this.kafka = kafka;
     this.history = history;
-    tables.forEach(table -> byId.put(table.id(), new Past(table, tables.size())));
+    asking.forEach(
+        job ->
+            FollowedTable.of(job)
+                .forEach(table -> byId.computeIfAbsent(idOf(table), any -> new Past(table, job))));
+  }
+
+  private String idOf(FollowedTable table) {
+    return ids.computeIfAbsent(table, FollowedTable::id);
   }
 
   /** Whether a job's history of a table is marked as wrong in a pane. */
@@ -118,7 +158,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
    */
   public long rowsMsOf(long eventMs) {
     for (Past past : byId.values()) {
-      if (past.wasJoinedAt(eventMs)) {
+      if (past.joinedAt(eventMs).isPresent()) {
         JobHistory job = history.orElseThrow();
         return job.outline(job.at(eventMs)).windowOf(eventMs);
       }
@@ -126,20 +166,23 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
     return eventMs;
   }
 
-  /**
-   * Those of whose rows some event needed one that only the topic could have shown, and does not.
-   */
-  public List<String> tablesThatLackedRows() {
-    return byId.values().stream()
-        .filter(past -> past.dated != null && past.dated.hasLackedRow())
-        .map(past -> past.table.name())
-        .distinct()
-        .toList();
+  /** Throws if an event has needed a row that only a topic could have shown, and does not. */
+  public void requireThatNoneLacked(String advice) {
+    String tables =
+        byId.values().stream()
+            .filter(past -> past.dated != null && past.dated.hasLackedRow())
+            .map(past -> past.table.name())
+            .distinct()
+            .collect(Collectors.joining(" and "));
+    if (!tables.isEmpty()) {
+      throw new SetupException(
+          "Some rows that %s had in this range are no longer known. %s".formatted(tables, advice));
+    }
   }
 
   @Override
   public TableRows find(FollowedTable table, long rowsMs) {
-    Past past = byId.get(ids.computeIfAbsent(table, FollowedTable::id));
+    Past past = byId.get(idOf(table));
     return past.recordedAt(rowsMs).orElseGet(past::dated);
   }
 }

@@ -18,7 +18,7 @@ final class Sweep {
   /** A topic that was made again is taken to be filled after a pause this long, or in any case. */
   private static final long REFILL_PAUSE_MS = 5000;
 
-  private static final long LONGEST_REFILL_MS = 60_000;
+  static final long LONGEST_REFILL_MS = 60_000;
 
   private final boolean isOfNewTopic;
   private final boolean rereads;

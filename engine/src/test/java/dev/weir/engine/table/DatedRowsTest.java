@@ -13,6 +13,7 @@ class DatedRowsTest {
 
   private final TableSimulation site = new TableSimulation(StepComposer.Sizes.USUAL);
   private final long startMs = site.nowMs;
+  private long joinedMs = Long.MAX_VALUE;
 
   @Test
   void eachRecordHoldsFromItsTimestamp() {
@@ -67,6 +68,14 @@ class DatedRowsTest {
     assertThat(owners("b", 5, 20)).containsExactly(UNKNOWN, "zeta");
   }
 
+  @Test
+  void aTopicThatIsYoungerThanAJobWhichJoinedItSaysNothingOfTheTimeBefore() {
+    joinedMs = startMs;
+    put(100, "a", "zeta");
+
+    assertThat(owners("a", 50, 100)).containsExactly(UNKNOWN, "zeta");
+  }
+
   private void put(int second, String id, String owner) {
     site.nowMs = startMs + 1000L * second;
     if (owner == null) {
@@ -77,7 +86,7 @@ class DatedRowsTest {
   }
 
   private List<String> owners(String id, int... seconds) {
-    TableRows rows = DatedRows.read(site.topic, site.table, site.nowMs);
+    TableRows rows = DatedRows.read(site.topic, site.table, joinedMs, site.nowMs);
     return IntStream.of(seconds)
         .mapToObj(second -> site.ownerIn(rows, id, startMs + 1000L * second))
         .toList();

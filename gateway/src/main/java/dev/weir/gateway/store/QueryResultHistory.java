@@ -40,6 +40,7 @@ final class QueryResultHistory {
   private final Query query;
   private final QueryMeaning meaning;
   private final TotalsRules rules;
+  private final long firstWindowMs;
   private final long firstPositionMs;
   private long endPositionMs = Long.MAX_VALUE;
   private final int shards;
@@ -70,6 +71,7 @@ final class QueryResultHistory {
       long firstEndMs,
       QueryHistoryCatalog catalog) {
     this.job = job;
+    this.firstWindowMs = firstWindowMs;
     this.marks = catalog::marks;
     this.jobVersion = jobVersion;
     this.rules = new TotalsRules(job, query, jobVersion, firstWindowMs);
@@ -121,13 +123,18 @@ final class QueryResultHistory {
     return job.isMisread(query);
   }
 
-  /** The same, or there is evidence against some of the windows in a range. */
+  /**
+   * The same, or there is evidence against some of the windows in a range. One that was open when
+   * this version began has panes of the version before.
+   */
   boolean isMisreadIn(long fromMs, long toMs) {
     return isMisread()
         || marks.get().stream()
             .anyMatch(
                 mark ->
-                    mark.ofVersion() == jobVersion
+                    (mark.ofVersion() == jobVersion
+                            || (mark.ofVersion() == jobVersion - 1
+                                && fromMs < Math.min(toMs, firstWindowMs)))
                         && mark.query().equals(query.name())
                         && mark.overlaps(fromMs, toMs));
   }

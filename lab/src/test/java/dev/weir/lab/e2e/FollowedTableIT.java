@@ -349,6 +349,10 @@ class FollowedTableIT {
       assertThat(Site.succeed(query.apply(jobless))).contains("\"old\",1,", "\"new\",1,");
       awaitCompaction(site, producer);
       assertThat(Site.succeed(query.apply(own))).contains("\"old\",1,", "\"new\",1,");
+      Path wider =
+          site.write(
+              "wider.yaml", site.jobText().replace("columns: {", "columns: {tier: {type: text}, "));
+      assertThat(Site.succeed(query.apply(wider))).contains("\"old\",1,", "\"new\",1,");
       ChildProcess refused = query.apply(jobless);
       assertThat(refused.awaitExit(Site.PATIENCE)).isNotZero();
       assertThat(refused.output()).contains("invalid_input", "--present-rows");

@@ -19,11 +19,15 @@ import dev.weir.lab.stored.StoredJob.Answers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +128,21 @@ class StoredJobsIT {
       assertThat(totals.at("/rows/0/reasons").toString()).contains("misread");
       assertThat(totals.at("/rows/0/measures/spend/high").isNull()).isTrue();
       assertThat(job.bill("recount", range)).isEqualTo(sound.bill());
+
+      try (Admin admin = job.kafka().settings().admin()) {
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, "drafts");
+        var expiry =
+            new AlterConfigOp(
+                new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(topic, List.of(expiry))).all().get();
+        await()
+            .atMost(StoredJob.PATIENCE)
+            .ignoreExceptions()
+            .untilAsserted(() -> deleteRecords(admin, List.of(new TopicPartition("drafts", 0))));
+      }
+      ChildProcess refused = job.weir("bill", range);
+      assertThat(refused.awaitExit(StoredJob.PATIENCE)).isOne();
+      assertThat(refused.output()).contains("Some rows that drafts had");
     }
   }
 

@@ -94,6 +94,23 @@ public record FollowedTable(
     return UUID.nameUUIDFromBytes(meaning.getBytes(UTF_8)).toString().substring(24);
   }
 
+  /** Whether another table finds the same rows, and has all their cells that a job reads. */
+  public boolean canBeMadeOf(FollowedTable other, Job reader) {
+    return topic.equals(other.topic)
+        && keyColumns.stream()
+            .map(columns::get)
+            .map(other::columnLike)
+            .toList()
+            .equals(other.keyColumns)
+        && reader.fields().stream()
+            .flatMap(field -> field.computation().stream())
+            .noneMatch(
+                how ->
+                    how.formula() instanceof FollowedCellFormula cell
+                        && cell.table().equals(this)
+                        && other.columnLike(columns.get(cell.column())) < 0);
+  }
+
   /** The column that makes the same cells as one of another table, or -1. */
   int columnLike(Field other) {
     return columns.stream().map(FollowedTable::meaning).toList().indexOf(meaning(other));

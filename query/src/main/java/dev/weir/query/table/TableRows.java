@@ -287,6 +287,24 @@ public final class TableRows {
     return versions;
   }
 
+  /** A copy for a table that {@linkplain FollowedTable#canBeMadeOf can be made of} this one. */
+  public TableRows as(FollowedTable other) {
+    var conversion = new RowParser(other).conversionFrom(table, /* areAllLost= */ false);
+    TableRows copy = new TableRows(other);
+    for (int version = 0; version < versions; version++) {
+      byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(version).array();
+      copy.apply(
+          new RowChange(
+              key,
+              conversion.apply(new RowChange(key, cellsOf(version), 0)).cells(),
+              fromMs[version]));
+      if (toMs[version] != FOR_EVER) {
+        copy.apply(new RowChange(key, null, toMs[version]));
+      }
+    }
+    return copy;
+  }
+
   /** Every row that it has had. */
   public Stream<byte[]> allVersions() {
     return IntStream.range(0, versions).mapToObj(this::cellsOf);

@@ -375,6 +375,17 @@ class SqlMeaningTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: STORED-1, a misreading that only the input shows is believed",
+      withExceptions = AssertionError.class)
+  void resultsOfFormat4ThatMayHaveSplitACharacterAreDisbelieved() {
+    String sql = "SELECT COUNT(*) FROM wins GROUP BY W, REGEXP_REPLACE(g, 'x*', '-')";
+
+    assertThat(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)).misreadings())
+        .isNotEmpty();
+  }
+
+  @Test
   void resultsOfFormat4ThatTookAFailureForAValueAreDisbelieved() {
     String sql = "SELECT g, COUNT(*) FROM wins WHERE cost / views IS NOT NULL GROUP BY W, g";
 
