@@ -187,6 +187,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
 - [`weir accept` failed once a source's topic was deleted (OPERATOR-10)](bug-accept-deleted-source.md)
+- [`weir accept` accepted more time than it was given](bug-accept-takes-whole-doubt.md)
 - [J-35: added partitions went unread during a split](bug-added-partitions-unread-in-a-split.md)
 - [Admin lookups believed one broker](bug-admin-believes-one-broker.md)
 - [A composed breakdown put other campaigns' amounts into a row's `high`](bug-amounts-in-composed-bounds.md)
@@ -197,6 +198,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
 - [An Avro schema with a hyphen in its namespace could not be read](bug-avro-names.md)
 - [A backlog outran the rollups (ROLLUPS-2)](bug-backlog-outran-rollups.md)
+- [Some bad values each cost an exception (J-55)](bug-bad-values-threw.md)
 - [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](bug-bare-avro-beside-registry.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
@@ -204,6 +206,8 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [SAMPLING-3: percentiles missed when slow requests came in one batch](bug-batch-of-slow-requests.md)
 - [A window whose input was deleted had a high of 31 for 100 events (CUT-2)](bug-believed-cut-over-deletion.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
+- [A bill chose its rows by a sketch's estimate (J-15)](bug-bill-chosen-by-sketch.md)
+- [A bill read all results of a job that began in the past (J-43)](bug-bill-read-the-whole-backlog.md)
 - [Debezium's Avro delete of row 25 blanked row 2 (TABLES-13)](bug-binary-delete-hits-another-row.md)
 - [Debezium's `__deleted` was ignored in Avro (TABLES-3)](bug-binary-deleted-flag.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
@@ -248,6 +252,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`weir doctor` passed a compacted input (OPERATOR-14)](bug-doctor-compacted.md)
 - [Dropping a join while its table was unreadable left that time without recounts (TABLES-9)](bug-dropped-join-unsettled.md)
 - [A quarter whose sums were dropped was never saved (ROLLUPS-3, STRESS-3)](bug-dropped-sums-never-saved.md)
+- [`--start earliest` began at the third event](bug-earliest-began-late.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
 - [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
@@ -255,6 +260,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [An empty `StringValue` was null (VALUES-15)](bug-empty-string-wrapper.md)
 - [One request for the end of time exhausted a gateway's heap (GATEWAY-19)](bug-end-of-time.md)
 - [Comparing tails never ended, so a power cut went unflagged](bug-endless-comparing.md)
+- [A bill could miss a doubt just after its topic was made again](bug-ends-before-doubts.md)
 - [RECORD-3 and 4: commands read to a deposed leader's end](bug-ends-from-deposed-leader.md)
 - [Large escaped texts filled the heap (QUERY-9)](bug-escaped-text-memory.md)
 - [Missed cuts hid events from a window in event time](bug-events-before-an-uncertain-opening.md)
@@ -271,7 +277,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A row that a second correction dropped stayed in the table (EXPORT-1)](bug-export-dropped-row.md)
 - [A new export without `--query` took over another query's](bug-export-fences-another.md)
 - [One long name stopped `weir export` for good](bug-export-long-emoji.md)
+- [An export left out results that were damaged on every replica (J-16)](bug-export-of-damaged-results.md)
 - [An export gave a window as whole when retention had taken most of its rows](bug-export-trimmed-window.md)
+- [A split stopped an export for over a minute](bug-export-waits-in-a-split.md)
 - [A bill of only MAX left out groups](bug-extremes-without-rows.md)
 - [A badly written time made every event invalid](bug-failing-constant.md)
 - [By arrival, far from the brokers, no window was ever cut again](bug-far-cuts.md)
@@ -285,13 +293,16 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
 - [A float's value depended on the JDK (VALUES-12)](bug-float-by-java.md)
 - [Recounting a flood of names ended a small node, and ignored `--cpus`](bug-flood-ends-a-small-node.md)
+- [One address's TLS handshakes could take all of a gateway's threads (J-52)](bug-flood-of-handshakes.md)
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
+- [A forced election left no doubt if no broker restarted (J-25)](bug-forced-election-unwatched.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [Totals, bills and queries disagreed about what is whole](bug-four-tolerances.md)
 - [A pending change of the job ended a gateway's thread (ROLLUPS-11)](bug-gaps-of-a-pending-version.md)
 - [A gateway lost a result that was damaged on one replica](bug-gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
 - [A gateway that outlived its job barred the next one (OPERATOR-13)](bug-gateway-outlived-its-job.md)
+- [A gateway went on serving a job that had been removed (J-68)](bug-gateway-outlives-job.md)
 - [The gateway judged transactions by a weaker rule than Kafka's](bug-gateway-transaction-rule.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
 - [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
@@ -304,6 +315,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A power cut in a composer's last transaction hid all later results](bug-idle-composer.md)
 - [An idle partition whose events had expired cost an outage its recounts (FAILOVER-5)](bug-idle-expired-partition.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
+- [Chance failures whose causes were only inferred (J-80 to J-83)](bug-inferred-chance-failures.md)
 - [Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal](bug-integer-overflow.md)
 - [In event time, totals overlooked invalid events beside a range](bug-invalid-beside-a-window.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
@@ -315,11 +327,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A publisher that died just after a version's last commit hid the next version's results](bug-last-receipt-left-open.md)
 - [A removed query's last windows in event time were never recounted (CHANGE-1)](bug-last-windows-of-a-query.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
+- [A bill and a total disagreed on a source's late event that adds 0 (J-14)](bug-late-event-that-adds-nothing.md)
 - [A changed query's first recount counted late events again (CHANGE-3 and CHANGE-4)](bug-late-events-counted-twice.md)
 - [A bill missed late events that no reader had seen](bug-late-events-unread.md)
 - [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
 - [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
+- [Late records hid a deletion from `weir query` (J-30)](bug-late-records-hide-deletion.md)
+- [A late schema was forgotten (J-9), and one that no node saw is junk (J-17, J-29)](bug-late-schema-forgotten.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](bug-late-schema-totals.md)
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
@@ -332,7 +347,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Runs of strays that outnumber their group were missed (BOUNDS-11)](bug-long-runs-of-strays.md)
 - [A token for a year was accepted on its last day (J-51)](bug-long-token-on-its-last-day.md)
 - [FAILOVER-6: a deposed leader was believed about a loss](bug-loss-by-deposed-leader.md)
+- [A tail that was lost during an upgrade from format 3 left no doubt (J-13)](bug-loss-during-upgrade.md)
 - [A node that ran through a restore left time that could never be billed (OPERATOR-5)](bug-losses-after-restore.md)
+- [Losses went unnoticed without the optional rights (J-7)](bug-losses-without-rights.md)
 - [Raising the format cost SUM(cost / 100.0) its totals and bills (MEANING-2)](bug-lossless-quotient-raised.md)
 - [Today's rows were applied to the past after two topics were lost (OPERATOR-9)](bug-lost-copy-mark.md)
 - [By arrival, a stop that lost both the cuts and the input was billed as zero](bug-lost-cuts-and-input.md)
@@ -340,10 +357,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A damaged or deleted doubt no longer stopped a bill](bug-lost-findings.md)
 - [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
 - [Rollups that Kafka lost were not made again](bug-lost-rollups-not-made-again.md)
+- [One source's loss stopped every composed query's recount (J-60)](bug-lost-source-stops-composed.md)
+- [A majority of brokers that was cut off from the controllers was believed (QUORUM-4)](bug-majority-cut-off.md)
 - [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
 - [Totals and bills ran across a change of a join, a zone, a unit or a null_if (MEANING-1)](bug-meaning-of-readings.md)
 - [A merger blocked on its producer's metadata, and stayed ready](bug-merger-blocked-on-metadata.md)
 - [The dashboard said more than the API did](bug-misleading-dashboard.md)
+- [A window that spanned an upgrade kept misread panes, and was exact (STORED-3)](bug-misread-panes.md)
 - [Totals and bills believed results whose SQL had been misread (STORED-1, STORED-2)](bug-misread-results.md)
 - [`weir status` said nothing of a misspelt zone (J-69)](bug-misspelt-zone.md)
 - [A bill hung for ever after the schema registry moved](bug-moved-registry.md)
@@ -361,11 +381,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Polars cannot open a block with a null group (BLOCKS-1)](bug-null-index-in-blocks.md)
 - [A row with a null `ON` column took another row's events (TABLES-1)](bug-null-join-column.md)
 - [An expression that fails was "not null" (VALUES-22)](bug-null-test-of-a-failure.md)
+- [`SQL_TSI_MICROSECOND` dropped the fraction of a second (UNITS-1)](bug-odbc-time-unit.md)
 - [Keys that contradict their values, or are padded](bug-odd-keys.md)
 - [A bill ignored an uncertain cut in an upgraded job](bug-old-format-cut-in-bill.md)
 - [A merger of an older build published into the next job of its namespace](bug-older-merger-outlives-job.md)
 - [A gateway that loaded an older build's sums gave another pace (GATEWAY-23)](bug-older-sums-pace.md)
+- [A follower that had once seen one live broker stayed with it](bug-once-the-only-broker.md)
 - [One source's loss stopped every query's recount (J-60)](bug-one-lost-source.md)
+- [Other windows' events diluted a bill's tolerance (TOLERANCE-4)](bug-other-windows-dilute.md)
 - [Tumbling windows overlapped at a change of their offset (CHANGE-2)](bug-overlap-at-a-change.md)
 - [Blocks overlapped their buffers, against Arrow's format](bug-overlapping-buffers.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
@@ -376,6 +399,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`pace` was too low if the day's first burst was lost (KNOWN-24)](bug-pace-in-a-lost-burst.md)
 - [A breakdown's pace was 0 for a group that had spent (PACE-2)](bug-pace-of-a-breakdown.md)
 - [The panes of many shards outgrew the composer (STRESS-2)](bug-panes-outgrow-composer.md)
+- [A partial from before a restore cost a window its bill (RESTORE-1)](bug-partial-outlives-restore.md)
 - [A partition that was added before a new source began cost windows their recounts (TABLES-17)](bug-partition-before-new-source.md)
 - [A paused job's last quarter was never saved (ROLLUPS-1)](bug-paused-jobs-last-quarter.md)
 - [A composed window's percentile of a decimal missed by its last digit](bug-percentile-scaled-twice.md)
@@ -387,7 +411,10 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
+- [`weir query` put events in other windows than the job](bug-query-after-clock-step.md)
 - [weir query --within says "Exact" though its search for late events was cut short (TOLERANCE-3)](bug-query-cuts-late-search.md)
+- [`weir query` joined today's rows to the past (J-11)](bug-query-present-rows.md)
+- [`weir query` was "exact" after part of its search for late events (TOLERANCE-3)](bug-query-search-cut-short.md)
 - [`weir query --within` did not end while the registry was down (CONNECTORS-1)](bug-query-waits-for-registry.md)
 - [Three of seven brokers passed for a majority](bug-quorum-of-five.md)
 - [With two brokers, the loss of either stopped every result](bug-quorum-of-two.md)
@@ -406,6 +433,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
 - [Rollups pointed into a recounts topic that was deleted (ROLLUPS-9)](bug-recounts-topic-made-again.md)
 - [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
+- [A stored file that is now refused went on giving wrong exact results (STORED-2)](bug-refused-stored-file.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
 - [A release lacked the `./weir` that its manual runs](bug-release-lacks-launcher.md)
 - [REGEXP_REPLACE split a character after an empty match (VALUES-20)](bug-replace-splits-emoji.md)
@@ -424,7 +452,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [After a restore from a backup, the time since the backup was an exact zero](bug-restore-passes-for-quiet.md)
 - [Cuts restored from an earlier build's decisions got whole windows refused](bug-restored-cuts-of-earlier-build.md)
 - [Results expired unsaved, with no warning (J-59)](bug-results-expired-unannounced.md)
+- [Results expired before they were rolled up (J-59)](bug-results-expired-unsaved.md)
 - [Each closed connection made writers read the results again](bug-results-read-again.md)
+- [An id that was reused while the registry was silent left totals wrong for good (J-28)](bug-reused-id-in-an-outage.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
 - [A row that was written again lost to the one that had displaced it (TABLES-14)](bug-rewritten-row-loses.md)
 - [A large rollup was never saved (J-59)](bug-rollup-too-large-to-save.md)
@@ -435,11 +465,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [SAMPLING-5: rows that were chosen for being large missed their bounds](bug-rows-chosen-by-luck.md)
 - [A bad event that WHERE rules out refused a bill (TOLERANCE-1)](bug-ruled-out-event-refuses.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
+- [One exception ended the saving of rollups](bug-saver-died.md)
 - [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
+- [Settings, groups and transactions were taken from one broker](bug-settings-from-one-broker.md)
 - [Ways in which a shard stopped for good](bug-shard-stalls.md)
 - [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](bug-shorter-key.md)
 - [Shorter windows began with rows that longer ones had settled (TABLES-16)](bug-shorter-windows-stale-row.md)
+- [Signing out did nothing while the provider was down](bug-sign-out-needed-the-provider.md)
 - [A shard stopped after a link had failed for three seconds](bug-silent-admin-connection.md)
 - [Two forms of a total never said that they were stale (GATEWAY-17)](bug-silent-staleness.md)
 - [A false offset moved the end of a window that was skipped (INPUT-5)](bug-skipped-end.md)
@@ -451,39 +484,52 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A far node took minutes to cut its missed boundaries](bug-slow-missed-cuts.md)
 - [A standby could not tell a slow composer from a dead one (COMPOSE-19)](bug-slow-or-dead-composer.md)
 - [A URL hung a reader (QUERY-2, KNOWN-2)](bug-slow-patterns.md)
+- [Slow answers to a quorum were thrown away](bug-slow-proofs-dropped.md)
 - [Under `--exact`, a run of gaps held results up for minutes (EXACT-1, J-36)](bug-slow-rereads.md)
+- [Readers whose turns slowed near a close left input unread (LENDING-2, J-57)](bug-slow-turns-at-a-close.md)
 - [Very small nodes left input unread where they should have skipped (AUDIT-11)](bug-small-nodes-never-skipped.md)
 - [A source that was made again with fewer partitions ended every node (TABLES-2)](bug-smaller-source-ends-nodes.md)
 - [An older snapshot hid a rollup](bug-snapshot-hid-a-rollup.md)
 - [A source that was added while no node ran was cut with no doubt](bug-source-added-while-stopped.md)
+- [Every source waited for a table that could not be read (J-38)](bug-sources-wait-for-table.md)
 - [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
 - [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
+- [Timestamps from before a job's first start were believed (J-31)](bug-stamps-before-first-start.md)
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
+- [The fix of SQL's scopes kept some stored jobs from opening (STORED-4)](bug-stored-names-refused.md)
 - [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
+- [Results that had joined a wrong row were still believed (STORED-1)](bug-stored-wrong-rows.md)
 - [Events stamped inside a final window](bug-stragglers.md)
 - [A gateway refused its own stream ids after shards were raised](bug-stream-ids-after-more-shards.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
 - [TIMESTAMPDIFF in milliseconds counted whole seconds (VALUES-18)](bug-subsecond-difference.md)
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
+- [The dashboard lacked two flags of totals, and emptied a long breakdown](bug-summary-lacked-flags.md)
 - [After a suspension, old totals were not `stale`](bug-suspended-machine.md)
 - [A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)](bug-swamped-admin-client.md)
 - [A large table kept rows that its new topic lacked (TABLES-7)](bug-sweep-across-chapters.md)
 - [A small table outgrew its node while catching up (TABLES-8)](bug-table-catch-up.md)
 - [One row decided whether a table's keys name its rows](bug-table-key-guess.md)
+- [A row fell back to its record in another partition (TABLES-24, TABLES-26)](bug-table-key-in-two-partitions.md)
+- [Older nodes joined stale rows where a newer one had recorded a loss](bug-table-loss-beside-older-nodes.md)
 - [Old rows outlasted a topic that was filled again in an outage (TABLES-6)](bug-table-refilled-in-outage.md)
 - [A node that started while a table's registry was down read nothing (TABLES-11)](bug-table-schema-not-kept.md)
 - [A table's rows stayed unknown after brokers denied its topic for a moment](bug-table-topic-denied.md)
 - [`weir tail` leaves out added shards (TAIL-1)](bug-tail-raised-shards.md)
 - [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
+- [By arrival, a new process took the time from one broker](bug-time-from-one-broker.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
 - [Another program's topic could still pass for the job's (J-5)](bug-topics-taken-by-name.md)
+- [A topic that became another program's was still changed and deleted (J-5)](bug-topics-taken-later.md)
 - [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
 - [A power cut in a version's last commit stopped the shard for good](bug-torn-last-commit.md)
 - [A total lost its past when a field's limits changed (ROLLUPS-8)](bug-totals-across-a-change-of-sign.md)
+- [An upgrade lost the right totals of three kinds of query (STORED-5)](bug-totals-lost-at-raise.md)
+- [A removed query's totals were not found](bug-totals-of-a-removed-query.md)
 - [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](bug-trailing-under-quota.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
 - [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](bug-try-cast-refused.md)
