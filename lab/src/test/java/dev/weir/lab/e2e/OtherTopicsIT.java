@@ -181,7 +181,9 @@ class OtherTopicsIT {
       assertThat(wrong.output()).contains("dc is never found");
 
       site.startNode("--exact", "--start=earliest");
+      site.awaitWindows(windows -> windows.stream().anyMatch(window -> window.events() > 0));
       site.awaitWindowsPast(System.currentTimeMillis());
+
       assertThat(site.results(site.topics().results()))
           .filteredOn(RawResultRecord::isRow)
           .map(row -> row.json().at("/group/dc").asText() + row.json().at("/measures/spend/high"))
