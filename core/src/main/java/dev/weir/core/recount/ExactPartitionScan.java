@@ -100,7 +100,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     for (long to : sliceEnds(batch)) {
       do {
         from = scan(BatchSlice.of(batch, from, to));
-      } while (from < to);
+      } while (from < Math.min(to, batch.nextOffset())); // A record may claim a false offset.
     }
   }
 
