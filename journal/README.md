@@ -201,9 +201,11 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Some bad values each cost an exception (J-55)](bug-bad-values-threw.md)
 - [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](bug-bare-avro-beside-registry.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
+- [SAMPLING-7: a batch of a few groups was remembered as one group's share](bug-batch-of-a-few-groups.md)
 - [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
 - [One batch of long names cost a window its recount (STRESS-8)](bug-batch-of-long-names.md)
 - [SAMPLING-3: percentiles missed when slow requests came in one batch](bug-batch-of-slow-requests.md)
+- [SAMPLING-8: `low` was above the truth when cheap events came in batches](bug-batches-of-free-events.md)
 - [A window whose input was deleted had a high of 31 for 100 events (CUT-2)](bug-believed-cut-over-deletion.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
 - [A bill chose its rows by a sketch's estimate (J-15)](bug-bill-chosen-by-sketch.md)
@@ -266,6 +268,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Missed cuts hid events from a window in event time](bug-events-before-an-uncertain-opening.md)
 - [In event time, an evicted slot left a short exact row](bug-evicted-slot.md)
 - [`--exact` gave windows up](bug-exact-gives-up.md)
+- [What exact answers still cannot show (J-18 to J-78)](bug-exactness-left-open.md)
 - [A quiet partition whose events had expired made windows unbillable](bug-expired-idle-partition.md)
 - [Rows whose records had expired vanished after a 16 s stop (TABLES-4)](bug-expired-table-rows.md)
 - [An export repeated a shard after partitions were added to its topic](bug-export-added-partitions.md)
@@ -413,6 +416,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
 - [`weir query` put events in other windows than the job](bug-query-after-clock-step.md)
 - [weir query --within says "Exact" though its search for late events was cut short (TOLERANCE-3)](bug-query-cuts-late-search.md)
+- [weir query overran --within (J-44)](bug-query-overruns.md)
 - [`weir query` joined today's rows to the past (J-11)](bug-query-present-rows.md)
 - [`weir query` was "exact" after part of its search for late events (TOLERANCE-3)](bug-query-search-cut-short.md)
 - [`weir query --within` did not end while the registry was down (CONNECTORS-1)](bug-query-waits-for-registry.md)
@@ -438,6 +442,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A release lacked the `./weir` that its manual runs](bug-release-lacks-launcher.md)
 - [REGEXP_REPLACE split a character after an empty match (VALUES-20)](bug-replace-splits-emoji.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
+- [J-63: replay declined the windows that an older build had sampled](bug-replay-after-an-upgrade.md)
 - [Replay held every decision](bug-replay-memory.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [Replay ended at a window whose rows were gone (TABLES-20)](bug-replay-without-rows.md)
@@ -470,6 +475,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
 - [Settings, groups and transactions were taken from one broker](bug-settings-from-one-broker.md)
 - [Ways in which a shard stopped for good](bug-shard-stalls.md)
+- [J-12: a sampled `weir query` missed one short burst](bug-short-burst-in-a-query.md)
 - [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](bug-shorter-key.md)
 - [Shorter windows began with rows that longer ones had settled (TABLES-16)](bug-shorter-windows-stale-row.md)
 - [Signing out did nothing while the provider was down](bug-sign-out-needed-the-provider.md)
@@ -536,6 +542,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Two expressions that differed in the type of a `TRY_CAST` were taken for one](bug-try-casts-taken-for-one.md)
 - [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
 - [Totals took numbers and times in groups for text](bug-typed-group-values.md)
+- [KNOWN-22: a first abort was flagged, but outside the bound](bug-unanswered-abort-check.md)
 - [A total with no rows hid an uncertain cut](bug-uncertain-cut-without-rows.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - [One unfit source kept every node from starting (TABLES-18)](bug-unfit-source-stops-start.md)
