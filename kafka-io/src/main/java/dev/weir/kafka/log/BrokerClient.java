@@ -65,7 +65,10 @@ public final class BrokerClient implements AutoCloseable {
   private static final int PATIENT_TIMEOUT_MS = 300_000;
 
   private static final long DOUBT_BACKOFF_MS = 150;
-  private static final int MOST_IN_FLIGHT = 10;
+
+  /** With fewer, a far node's proofs queue up faster than they can be sent. */
+  private static final int MOST_IN_FLIGHT = 100;
+
   private static final int LONG_QUEUE = 100;
   private static final int SYSTEM_DEFAULT = -1;
 
