@@ -8,7 +8,7 @@ Found by the suite and by CI. Each cause was then forced, in a copy of its test,
 | `WindowsByArrivalIT.aMissedBoundary…` | A decision lay behind an open transaction | [The same failure at once](suite.md) | The bug is fixed, and `aDecisionBehindAnOpenTransaction…` forces it |
 | `AvroReaderTest`'s stack did not overflow | glibc reused an ended thread's larger stack | A thread of 256 KiB has room for 1,795 calls, but for 10,732 after another thread has ended. One of 180 KiB has 911 either way | It asks for 180 KiB |
 | `PowerCutIT`'s bill was refused for another reason | The node was killed inside a transaction | Nothing. With a transaction opened on the decisions just before the cut, the test passes on today's code. So this cause is still inferred | It waits for the transaction to end |
-| `RecountsIT`'s `weir verify` ran out of its two minutes | Several trials shared the machine | Not forced. It was already printing its report, so it was slow and not stuck | The suite runs alone |
+| `RecountsIT`'s `weir verify` ran out of its two minutes | Several trials shared the machine | It recurred in three tests, on a host at about half its usual speed. One of them passed when it alone was given priority, with 96 s in `verify` | CI runs half as many tests of real processes at a time |
 | The scenario `burst` could not be judged | Producers and brokers filled the cores before nodes had to shed | [Measured](promises-check.md) | Its events have escapes, which cost only the nodes |
 
 No test was changed for this entry.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from dataclasses import dataclass
 
 from .plan import Kind
@@ -10,7 +11,7 @@ LEAST_CORES_FOR_LANES = 12
 DEADLINE_CORES = 4
 # Tests that share a set of cores even out each other's bursts, as when their JVMs start.
 CORES_IN_A_SET = 7
-CORES_FOR_A_PROCESS_TEST = 1.75
+CORES_FOR_A_PROCESS_TEST = float(os.environ.get("CORES_FOR_A_PROCESS_TEST", "1.75"))
 
 
 @dataclass(frozen=True)
