@@ -10,7 +10,9 @@ taken for exact and never recounted. Only the upper ceiling was looked at, too, 
 
 **Fix.** Without ceilings, the window's flags decide. That needs no new format, so it holds for stored results too.
 
-**Cost.** Such windows are now recounted. Rollups that an older gateway has already saved still count them as exact, so a bill of a time before format 5 reads the input
-while that is whole. After that nothing records which groups they lack.
+Rollups that an older gateway saved still count such windows as exact. They were first thought to hold no trace of it, so a bill read the input while
+that lasted, and was short afterwards. But a rollup keeps its windows' reasons, and those now send the bill to the input.
 
-**Tests.** `BilledExtremesTest.aWindowThatMayLackAGroup…`.
+**Cost.** Such windows are now recounted. A bill over such an older rollup is refused once the input has expired.
+
+**Tests.** `BilledExtremesTest.aWindowThatMayLackAGroup…` and `anOlderRollupThatCallsSuchAWindowExact…`.

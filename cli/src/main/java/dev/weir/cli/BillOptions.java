@@ -5,7 +5,6 @@ import dev.weir.cli.bill.BillCsv;
 import dev.weir.cli.bill.MisreadVersions;
 import dev.weir.cli.bill.UnconfirmedSchemaCheck;
 import dev.weir.core.format.FormatFeature;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
@@ -104,7 +103,7 @@ final class BillOptions {
     boolean isFromResults = totals.stream().anyMatch(ExactTotals::isFromResults);
     if (isFromResults
         && (shortfalls.needsInput(tolerance, accepted)
-            || (lacksGroups && (shortfalls.restsOnCounts(accepted) || hasOnlyExtremes(bill))))) {
+            || (lacksGroups && shortfalls.restsOnCounts(accepted)))) {
       totals = readIfWhole(settings, bill).orElse(totals);
     }
     if (!accepted.contains(ShortfallCause.INVALID_INPUT)
@@ -127,13 +126,6 @@ final class BillOptions {
     }
     noteLeftOut(bill.leftOut());
     return BillCsv.print(bill, totals, System.out) ? 0 : 1;
-  }
-
-  /** Gateways before format 5 saved such a query's windows as exact even if they lacked groups. */
-  private static boolean hasOnlyExtremes(Bill bill) {
-    return bill.sums().orElseThrow().measures().stream()
-        .flatMap(Measure::aggregates)
-        .noneMatch(each -> each.isSum() || each.isSketch());
   }
 
   private static List<ExactTotals> readInstead(KafkaSettings settings, Bill bill, String why) {

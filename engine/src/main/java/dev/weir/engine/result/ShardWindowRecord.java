@@ -11,6 +11,7 @@ import dev.weir.core.merge.Stragglers;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.RecordKind;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -193,10 +194,14 @@ public record ShardWindowRecord(
     return eventsUnopened > 0 || reasons.contains("missing_input");
   }
 
+  public static boolean mayHideAGroup(Collection<String> reasons) {
+    return MAY_HIDE_A_GROUP.stream().anyMatch(reasons::contains);
+  }
+
   /** A query of only extremes or ratios has no ceilings, so only its flags can say. */
   public boolean listsEveryGroup() {
     if (unlisted.isEmpty() && unlistedEvents == null) {
-      return reasons == null || MAY_HIDE_A_GROUP.stream().noneMatch(reasons::contains);
+      return reasons == null || !mayHideAGroup(reasons);
     }
     for (String measure : unlisted.keySet()) {
       if (unlisted(measure) > 0 || leastUnlisted(measure) < 0) {

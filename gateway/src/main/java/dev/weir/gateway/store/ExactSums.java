@@ -5,6 +5,7 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Query;
 import dev.weir.core.sketch.Sketch;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.row.ShardResult;
@@ -236,6 +237,10 @@ public final class ExactSums {
   public boolean forEachGroup(Receiver receiver) {
     for (Version version : versions) {
       TotalsRules rules = version.history.rules();
+      // Gateways before format 5 saved windows of only extremes as exact whatever their flags.
+      if (rules.slots() == 0 && ShardWindowRecord.mayHideAGroup(version.sums.reasons())) {
+        return false;
+      }
       for (int row = 0; row < version.sums.table().size(); row++) {
         double[] sums = rules.zero();
         version.sums.addRow(sums, rules.noCeilings(), row);

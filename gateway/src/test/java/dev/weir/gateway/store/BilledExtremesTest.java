@@ -73,6 +73,17 @@ class BilledExtremesTest {
   }
 
   @Test
+  void anOlderRollupThatCallsSuchAWindowExactIsNotBilled() {
+    // Its ceilings of zero make this gateway save the window as an older one did.
+    publish(draft(ODD, exact(-900), exact(-0.1)).with("reasons", List.of("accuracy")));
+    ExactSums sums = bill();
+    while (OldData.readFor(sums::addMore)) {}
+
+    assertThat(sums.gaps()).isEmpty();
+    assertThat(sums.forEachGroup((group, units, sketches) -> {})).isFalse();
+  }
+
+  @Test
   void oneThatIsTooLargeToHoldExactlyIsNotBilled() {
     publish(draft(ODD, exact(-(1L << 60)), exact(-0.1)));
     ExactSums sums = bill();
