@@ -25,6 +25,11 @@ public final class MissedStretch {
     earliestEnd = cuts.isEmpty() ? 0 : leastCut - cuts.doubtAt(cuts.lastMs()).before();
   }
 
+  /** No later cut can lie before this. */
+  public long leastCut() {
+    return leastCut;
+  }
+
   /** Notes that the log had reached an offset before the next boundary. */
   public void hadReached(long offset) {
     // Readers go by the cuts, so that they have read as far as a guess confirms nothing.

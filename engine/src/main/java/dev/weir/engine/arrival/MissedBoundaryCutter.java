@@ -176,13 +176,24 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       return Math.min(end.offset(), Math.max(reached, read));
     }
 
+    /** A job that takes the whole log leaves its lead-in empty, since that has no plain results. */
+    void stayAtLogStart() {
+      if (fromLogStart && (isFirstCut || nextMs <= leadInEndMs())) {
+        at = new Stamp(isFirstCut ? start : stretch.leastCut(), leadInEndMs());
+      }
+    }
+
+    private long leadInEndMs() {
+      return history.get().first().firstWindowMs() + leadInMs();
+    }
+
     /** This partition's entry in the cut at a boundary. */
     WindowBoundaryCut.End cut(long boundaryMs, boolean isBelieved) {
-      at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
+      boolean takesNothing = fromLogStart && nextMs <= leadInEndMs();
       stretch.hadReached(Math.max(readBefore(nextMs), seenEnd.orElse(0)));
       long offset = stretch.cut(at.offset(), believedAfter);
       CutDoubt doubt = stretch.doubtOf(offset);
-      if (isBelieved && (isFirstCut || !startsInThePast())) {
+      if (isBelieved && (isFirstCut || takesNothing || !startsInThePast())) {
         doubt = stretch.believe(offset, isFirstCut);
       } else if (seenEnd.isPresent()) {
         doubt = CutDoubt.of(seenEnd.getAsLong(), offset, seenEnd.getAsLong());
@@ -388,6 +399,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     boolean isBelieved = nextMs <= firstCutMs;
     long untilMs = isBelieved ? Math.min(lastMs, firstCutMs) : lastMs;
     for (Behind each : due) {
+      each.stayAtLogStart();
       untilMs = Math.min(untilMs, each.isFirstCut ? nextMs : each.at.timestampMs());
     }
     long boundaryMs = schedule.boundaryBy(untilMs);

@@ -6,8 +6,11 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +71,40 @@ class FirstWindowIT {
       site.awaitWindowsPast(soldMs);
 
       assertThat(Impressions.total(site.results(site.topics().results()), "sales")).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void fromTheEarliestEventNoneIsLostInTheLeadInOfAnotherQuery() throws Exception {
+    String job =
+        """
+        topic: impressions
+        fields: {price: {type: integer}}
+        queries:
+          plain:
+            sql: SELECT COUNT(*) AS sales FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND)
+          sliding:
+            sql: SELECT COUNT(*) AS recent FROM impressions GROUP BY HOP(INTERVAL '2' SECOND, INTERVAL '8' SECOND)
+        """;
+    try (Site site =
+            new Site(folder, "30s", job.replace("    sql:", "    deadline: 30s\n    sql:"));
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      var forEver = Map.of("message.timestamp.type", "CreateTime", "retention.ms", "-1");
+      admin
+          .createTopics(List.of(new NewTopic(site.input(), 1, (short) 1).configs(forEver)))
+          .all()
+          .get();
+      long oldMs = System.currentTimeMillis() - Duration.ofDays(40).toMillis();
+      for (int i = 0; i < 10; i++) {
+        producer.send(new ProducerRecord<>(site.input(), 0, oldMs, null, "{\"price\":1}")).get();
+      }
+
+      site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
+      site.awaitWindows(
+          windows -> windows.stream().filter(its -> its.query().equals("plain")).count() > 1);
+
+      assertThat(Impressions.total(site.results(site.topics().results()), "sales")).isEqualTo(10);
     }
   }
 }
