@@ -50,6 +50,8 @@ public final class InputSettingsWatcher {
 
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
+  private volatile boolean areHidden;
+  private volatile long gapSeenMs = -1;
   private volatile String topicId = "";
   private volatile int partitions;
   private volatile Durability durability = Durability.UNKNOWN;
@@ -138,7 +140,16 @@ public final class InputSettingsWatcher {
    * the batch there is {@linkplain dev.weir.core.sample.EventBatch#isSound sound}.
    */
   public boolean mayTrustUnseen(long windowMs) {
-    return windowMs > unfitUntilMs && clock.nowMs() - lookedMs < STALE_MS;
+    return windowMs > Math.max(unfitUntilMs, areHidden ? gapSeenMs : -1)
+        && clock.nowMs() - lookedMs < STALE_MS;
+  }
+
+  /**
+   * Notes that a fetch has met offsets without records. While the settings are hidden, that stands
+   * for a look which found compaction. For any thread.
+   */
+  public void noteGap() {
+    gapSeenMs = clock.nowMs();
   }
 
   /** Whether the settings were right at the last look. For any thread. */
@@ -178,6 +189,7 @@ public final class InputSettingsWatcher {
     try {
       Optional<Config> config = settingsOf(admin, topic, options);
       durability = Durability.of(config);
+      areHidden = config.isEmpty();
       if (config.isPresent() || manifest.isByArrival(topic)) {
         heard(
             config.flatMap(seen -> faultOf(seen, topic, kafka, manifest.isByArrival(topic))),

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.DescribeConfigsResult;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 
 class InputSettingsWatcherTest {
@@ -20,6 +21,7 @@ class InputSettingsWatcherTest {
   private static final long WINDOW_MS = 10_000;
 
   private String policy = "delete";
+  private boolean areHidden;
   private long nowMs = WINDOW_MS;
   private final InputSettingsWatcher watcher =
       new InputSettingsWatcher(
@@ -53,6 +55,30 @@ class InputSettingsWatcherTest {
     assertThat(watcher.mayTrustUnseen(WINDOW_MS)).isTrue();
   }
 
+  @Test
+  void whereSettingsAreHiddenAGapInTheLogStandsForCompaction() {
+    areHidden = true;
+    watcher.look();
+    assertThat(watcher.mayTrustUnseen(WINDOW_MS)).isTrue();
+
+    watcher.noteGap();
+    watcher.look();
+
+    assertThat(watcher.mayTrustUnseen(WINDOW_MS)).isFalse();
+    assertThat(watcher.mayTrustUnseen(2 * WINDOW_MS)).isTrue();
+  }
+
+  @Test
+  void hiddenSettingsMayAllowUncleanElections() {
+    watcher.look();
+    assertThat(watcher.durability().allowsUnclean()).isFalse();
+
+    areHidden = true;
+    watcher.look();
+
+    assertThat(watcher.durability().allowsUnclean()).isTrue();
+  }
+
   private <T> T fake(Class<T> type) {
     return type.cast(
         Proxy.newProxyInstance(
@@ -67,6 +93,9 @@ class InputSettingsWatcherTest {
   }
 
   private DescribeConfigsResult settings() {
+    if (areHidden) {
+      throw new TopicAuthorizationException(TOPIC);
+    }
     var config =
         new Config(
             List.of(

@@ -117,6 +117,9 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
         address(connection),
         wants,
         found -> {
+          if (found.values().stream().anyMatch(its -> FetchedBatch.showCompaction(its.batches()))) {
+            setup.settings().noteGap();
+          }
           Map<Integer, Fetched<?>> untimed = new HashMap<>();
           found.forEach((partition, fetched) -> untimed.put(partition, untimed(fetched)));
           handler.accept(untimed);

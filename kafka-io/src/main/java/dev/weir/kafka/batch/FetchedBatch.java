@@ -132,6 +132,17 @@ public final class FetchedBatch implements EventBatch {
     return !isMarker() && count != nextOffset() - baseOffset();
   }
 
+  /** Whether compaction has removed records from, or between, some consecutive batches. */
+  public static boolean showCompaction(List<FetchedBatch> batches) {
+    for (int i = 0; i < batches.size(); i++) {
+      FetchedBatch batch = batches.get(i);
+      if (batch.isThinned() || (i > 0 && batch.baseOffset() > batches.get(i - 1).nextOffset())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** A broker corrects the offsets in a batch that is compressed, and in no other. */
   @Override
   public boolean claimsFalseOffset() {
