@@ -5,6 +5,7 @@ import static dev.weir.cli.adhoc.TimeLimit.uptimeMs;
 import dev.weir.cli.adhoc.AnswerCsv;
 import dev.weir.cli.adhoc.NarrowingView;
 import dev.weir.cli.adhoc.TimeLimit;
+import dev.weir.cli.bill.UnconfirmedSchemaCheck;
 import dev.weir.core.adhoc.AdHocAnswer;
 import dev.weir.core.adhoc.RoundPlan;
 import dev.weir.core.compose.AdHocQuery;
@@ -166,7 +167,14 @@ final class QueryCommand implements Callable<Integer> {
             .ofRestOfLog()
             .ifPresent(rest -> answer.countLate(read(kafka, input, rest, limit).answer()));
       }
-      BillShortfalls shortfalls = judge(answer, evidence, job.tolerance());
+      if (!shortfallOptions.unknownSchemasAreInvalid()) {
+        evidence.requireSchemas(answer.read());
+        evidence
+            .history()
+            .ifPresent(
+                its -> UnconfirmedSchemaCheck.require(kafka, its, query.openMs(), query.closeMs()));
+      }
+      BillShortfalls shortfalls = judge(answer, job.tolerance());
       explainRange(query, input, reading.located());
 
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
@@ -201,10 +209,7 @@ final class QueryCommand implements Callable<Integer> {
   private record Reading(AdHocInput.Located located, AdHocAnswer answer) {}
 
   /** Refuses what a bill would. */
-  private BillShortfalls judge(AdHocAnswer answer, JobEvidence evidence, double tolerance) {
-    if (!shortfallOptions.unknownSchemasAreInvalid()) {
-      evidence.requireSchemas(answer.read());
-    }
+  private BillShortfalls judge(AdHocAnswer answer, double tolerance) {
     requireRows(answer);
     var shortfalls = BillShortfalls.ofQuery(answer.read());
     if (answer.isExact()) {

@@ -24,23 +24,27 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Asks the registry again before a bill, if nodes read some of its windows by their copies while
- * the registry was silent. It may have been restored meanwhile, and have given their ids to others.
+ * Asks the registry again before a bill or a query, if nodes read some of its windows by their
+ * copies while the registry was silent. It may have been restored meanwhile, and have given their
+ * ids to others.
  */
 public final class UnconfirmedSchemaCheck {
 
   private UnconfirmedSchemaCheck() {}
 
-  /** A registry that the job no longer names may never answer, so its copies are believed. */
   public static void require(KafkaSettings kafka, JobHistory history, Bill bill) {
+    long reachMs = bill instanceof Bill.Composed ? reachMs(bill.job()) : 0;
+    require(kafka, history, bill.range().fromMs() - reachMs, bill.range().toMs() + reachMs);
+  }
+
+  /** A registry that the job no longer names may never answer, so its copies are believed. */
+  public static void require(KafkaSettings kafka, JobHistory history, long sinceMs, long toMs) {
     Job job = history.outline(history.latest());
     Optional<String> registry = job.encoding().registry();
     if (registry.isEmpty()) {
       return;
     }
-    long reachMs = bill instanceof Bill.Composed ? reachMs(bill.job()) : 0;
-    long fromMs = bill.range().fromMs() - reachMs;
-    long toMs = bill.range().toMs() + reachMs;
+    long fromMs = history.outline(history.at(sinceMs)).windowOf(sinceMs);
     List<SchemaMiss> misses =
         missesIn(kafka, new TopicNames(job.namespace())).stream()
             .filter(miss -> miss.kind() == SchemaMiss.Kind.UNCONFIRMED)
@@ -54,7 +58,7 @@ public final class UnconfirmedSchemaCheck {
       }
       if (asked.add(miss.id()) && !SchemaRecheck.at(registry.get()).confirms(miss.id())) {
         throw new SetupException(
-            ("There is no bill yet. Nodes read the window at %s by their copy of schema %d, and the"
+            ("There is no answer yet. Nodes read the window at %s by their copy of schema %d, and the"
                     + " registry has not confirmed that the id still stands for it. Try again once it answers, and a merger has run.")
                 .formatted(Instant.ofEpochMilli(miss.windowMs()), miss.id()));
       }

@@ -169,6 +169,11 @@ public final class JobEvidence {
     return hasDeleted || knowsAll ? Optional.of(hasDeleted) : Optional.empty();
   }
 
+  /** Empty if no job is known to read the query's topics. */
+  public Optional<JobHistory> history() {
+    return history;
+  }
+
   /** Throws a {@code SetupException} if events that lacked a schema may have been valid. */
   public void requireSchemas(ExactTotals read) {
     history.ifPresentOrElse(

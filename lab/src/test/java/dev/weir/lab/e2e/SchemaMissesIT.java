@@ -75,6 +75,11 @@ class SchemaMissesIT {
         site.start(
             "recount", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs),
         "has not confirmed");
+    Path asked = site.write("asked.yaml", site.jobText());
+    String sql = "SELECT SUM(price) FROM " + site.input();
+    MistakesIT.assertExplained(
+        site.start("query", "--job", asked, "--from", fromMs, "--to", toMs, sql),
+        "has not confirmed");
 
     registry.failWith(0);
 
