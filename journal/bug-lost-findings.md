@@ -1,4 +1,4 @@
-# A damaged or deleted doubt no longer stopped a bill
+# A damaged or deleted doubt no longer stopped a bill (J-6)
 
 **Found by** an independent trial of the operator's tools (OPERATOR-3 and OPERATOR-7).
 

@@ -16,7 +16,7 @@ Only their authors had tried these. This trial used real processes on one broker
 
 ## Two worries, tried later
 
-**A switch to `CreateTime` and back.** Brokers stamped two events, and a producer stamped one between them. If that was ten minutes ahead, it ended the range, and `query` gave an exact 1. If it was ten minutes behind,
+**A switch to `CreateTime` and back (J-8).** Brokers stamped two events, and a producer stamped one between them. If that was ten minutes ahead, it ended the range, and `query` gave an exact 1. If it was ten minutes behind,
 it was counted at the range's very start. Now any producer's stamp that is met, at either edge or inside, makes the query begin again by the records' own timestamps, and say so. That is one more fetch for each partition.
 Leaving out just those records would have saved the second pass, but would miss the ones that belong to the range and came after it. A sample that meets no such record still goes by brokers' stamps.
 
