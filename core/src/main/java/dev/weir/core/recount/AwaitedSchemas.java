@@ -1,6 +1,8 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.recount.SchemaMiss.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -25,46 +28,69 @@ public final class AwaitedSchemas {
 
   private static final int MOST = 100_000;
 
-  /** No window is cut to fewer to make room, so that a flood in one costs no other its own. */
-  private static final int FEW = 16;
-
   private static final Comparator<SchemaMiss> LIKELIEST_FIRST =
       Comparator.comparing(SchemaMiss::kind).thenComparingInt(SchemaMiss::id);
 
   private final NavigableMap<Long, NavigableSet<SchemaMiss>> byWindow = new TreeMap<>();
-  private final NavigableSet<Long> crowdedWindows = new TreeSet<>();
+
+  /** Room is made in the first, so that a flood in one window costs no other its own. */
+  private final NavigableSet<Long> fullestFirst =
+      new TreeSet<>(Comparator.comparingInt((Long ms) -> -countIn(ms)).thenComparingLong(ms -> ms));
+
   private int size;
 
   /** The keys of those that it has let go of, and that the ledger still has. */
   private final Set<String> spentKeys = new HashSet<>();
 
+  /** Those that it has put in the place of others, and that the ledger lacks. */
+  private final Set<SchemaMiss> unsaved = new HashSet<>();
+
   public void add(SchemaMiss miss) {
-    NavigableSet<SchemaMiss> ofWindow =
-        byWindow.computeIfAbsent(miss.windowMs(), any -> new TreeSet<>(LIKELIEST_FIRST));
-    size += ofWindow.add(miss) ? 1 : 0;
-    spentKeys.remove(miss.key());
-    if (ofWindow.size() > FEW) {
-      crowdedWindows.add(miss.windowMs());
-    }
+    put(miss);
     if (size > MOST) {
-      drop(
-          byWindow
-              .get(crowdedWindows.isEmpty() ? byWindow.firstKey() : crowdedWindows.first())
-              .last());
+      makeRoomIn(byWindow.get(fullestFirst.first()));
     }
   }
 
+  private void makeRoomIn(NavigableSet<SchemaMiss> ofWindow) {
+    SchemaMiss last = ofWindow.last();
+    SchemaMiss previous = ofWindow.lower(last);
+    drop(last);
+    if (previous != null && previous.kind() != Kind.UNCONFIRMED) {
+      drop(previous);
+      var both =
+          new SchemaMiss(last.windowMs(), Math.min(previous.id(), last.id()), Kind.UNKNOWN_FROM);
+      put(both);
+      unsaved.add(both);
+    }
+  }
+
+  private void put(SchemaMiss miss) {
+    change(miss.windowMs(), ofWindow -> ofWindow.add(miss));
+    spentKeys.remove(miss.key());
+  }
+
   private void drop(SchemaMiss miss) {
-    NavigableSet<SchemaMiss> ofWindow = byWindow.get(miss.windowMs());
-    ofWindow.remove(miss);
-    size--;
-    if (ofWindow.size() <= FEW) {
-      crowdedWindows.remove(miss.windowMs());
+    change(miss.windowMs(), ofWindow -> ofWindow.remove(miss));
+    if (!unsaved.remove(miss)) {
+      spentKeys.add(miss.key());
     }
-    if (ofWindow.isEmpty()) {
-      byWindow.remove(miss.windowMs());
+  }
+
+  private void change(long windowMs, Consumer<Set<SchemaMiss>> edit) {
+    fullestFirst.remove(windowMs);
+    size -= countIn(windowMs);
+    edit.accept(byWindow.computeIfAbsent(windowMs, any -> new TreeSet<>(LIKELIEST_FIRST)));
+    size += countIn(windowMs);
+    if (countIn(windowMs) == 0) {
+      byWindow.remove(windowMs);
+    } else {
+      fullestFirst.add(windowMs);
     }
-    spentKeys.add(miss.key());
+  }
+
+  private int countIn(long windowMs) {
+    return byWindow.getOrDefault(windowMs, Collections.emptyNavigableSet()).size();
   }
 
   /** Oldest first, less those that have grown too old. */
@@ -87,5 +113,12 @@ public final class AwaitedSchemas {
     List<String> keys = new ArrayList<>(spentKeys);
     spentKeys.clear();
     return keys;
+  }
+
+  /** Those to write to the ledger along with that. Each is given once. */
+  public List<SchemaMiss> takeUnsaved() {
+    List<SchemaMiss> misses = new ArrayList<>(unsaved);
+    unsaved.clear();
+    return misses;
   }
 }

@@ -5,6 +5,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +28,9 @@ public record SchemaMiss(long windowMs, int id, Kind kind) {
      */
     UNCONFIRMED("unconfirmed schema "),
     /** The registry had no schema, so they were taken for invalid. One may yet come. */
-    UNKNOWN("no schema ");
+    UNKNOWN("no schema "),
+    /** The same for this id and for some higher ones, which were too many to note. */
+    UNKNOWN_FROM("no schemas from ");
 
     private final String keyPrefix;
 
@@ -44,12 +47,16 @@ public record SchemaMiss(long windowMs, int id, Kind kind) {
     this(windowMs, id, Kind.UNKNOWN);
   }
 
-  /** Those of some unknown ids that are worth recording. */
+  /** Those of some unknown ids. If they are too many, the last stands for the rest. */
   public static List<SchemaMiss> of(long windowMs, Collection<Integer> ids) {
-    return ids.stream()
-        .sorted()
-        .limit(MOST_IN_A_WINDOW)
-        .map(id -> new SchemaMiss(windowMs, id))
+    List<Integer> lowest = ids.stream().sorted().limit(MOST_IN_A_WINDOW).toList();
+    return IntStream.range(0, lowest.size())
+        .mapToObj(
+            nth ->
+                new SchemaMiss(
+                    windowMs,
+                    lowest.get(nth),
+                    nth == MOST_IN_A_WINDOW - 1 ? Kind.UNKNOWN_FROM : Kind.UNKNOWN))
         .toList();
   }
 

@@ -11,8 +11,10 @@ import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.binary.SchemaRecheck;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -32,6 +34,10 @@ final class LateSchemaWatcher {
   private final AwaitedSchemas awaited;
   private final LongFunction<Job> jobAt;
   private final LongPredicate hasResult;
+
+  /** By window. A miss that stands for many ids is due again only once another is saved. */
+  private final NavigableMap<Long, Integer> savedAtReopening = new TreeMap<>();
+
   private long lookedMs;
 
   LateSchemaWatcher(AwaitedSchemas awaited, LongFunction<Job> jobAt, LongPredicate hasResult) {
@@ -49,6 +55,7 @@ final class LateSchemaWatcher {
     }
     lookedMs = nowMs;
     List<SchemaMiss> misses = awaited.at(nowMs);
+    savedAtReopening.headMap(misses.isEmpty() ? nowMs : misses.get(0).windowMs()).clear();
     misses.stream()
         .collect(groupingBy(this::registryOf, mapping(SchemaMiss::id, toSet())))
         .forEach((registry, ids) -> registry.ifPresent(at -> SavedSchema.lookFor(at, ids)));
@@ -66,7 +73,10 @@ final class LateSchemaWatcher {
             .limit(MOST_WINDOWS_AT_ONCE)
             .toList();
     for (long windowMs : due) {
+      int saved =
+          jobAt.apply(windowMs).encoding().registry().map(LateSchemaWatcher::savedIds).orElse(0);
       reopen.accept(windowMs);
+      savedAtReopening.put(windowMs, saved);
       awaited.settle(windowMs, this::hasCome);
     }
     return !due.isEmpty() || !confirmed.isEmpty();
@@ -79,9 +89,16 @@ final class LateSchemaWatcher {
             at ->
                 switch (miss.kind()) {
                   case UNKNOWN -> SavedSchema.isSaved(at, miss.id());
+                  case UNKNOWN_FROM ->
+                      SavedSchema.savedIdsFrom(at, miss.id()) > 0
+                          && savedIds(at) > savedAtReopening.getOrDefault(miss.windowMs(), 0);
                   case UNCONFIRMED -> SavedSchema.isReused(at, miss.id());
                 })
         .isPresent();
+  }
+
+  private static int savedIds(String registry) {
+    return SavedSchema.savedIdsFrom(registry, Integer.MIN_VALUE);
   }
 
   private boolean isConfirmed(SchemaMiss miss, long nowMs) {

@@ -360,6 +360,7 @@ final class RecountPublisher implements AutoCloseable {
   void save() {
     writer.begin();
     sendBacklog();
+    awaitedSchemas.takeUnsaved().forEach(miss -> send(miss.key(), miss.toBytes()));
     awaitedSchemas.takeSpentKeys().forEach(key -> send(key, null));
     writer.commit();
   }

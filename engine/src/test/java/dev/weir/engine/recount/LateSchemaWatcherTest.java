@@ -11,6 +11,7 @@ import dev.weir.query.JobFile;
 import dev.weir.query.binary.SavedSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,43 @@ class LateSchemaWatcherTest {
         .startsWith(new SchemaMiss(0, 500_000), new SchemaMiss(1000, 7));
     assertThat(awaited.at(7 * DAY_MS)).isEmpty();
     assertThat(awaited.takeSpentKeys()).hasSize(200_002);
+  }
+
+  @Test
+  void aSchemaBehindMoreIdsThanAReadingNotesReopensItsWindowOnce() {
+    var notes = SchemaMiss.of(1000, IntStream.range(10, 30_000).boxed().toList());
+    notes.forEach(awaited::add);
+    save(7);
+    assertThat(reopened()).isEmpty();
+
+    save(25_000);
+    assertThat(reopened()).containsExactly(1000L);
+    notes.forEach(awaited::add);
+    assertThat(reopened()).isEmpty();
+
+    save(20_000);
+    assertThat(reopened()).containsExactly(1000L);
+  }
+
+  @Test
+  void steadyJunkCrowdsNoSchemaOutOfMemoryNorOutOfTheLedger() {
+    List<SchemaMiss> ledger = new ArrayList<>(SchemaMiss.of(0, List.of(7, 8)));
+    for (int second = 1; second <= 60_000; second++) {
+      ledger.addAll(SchemaMiss.of(second * 1000L, List.of(900_000, 900_001)));
+    }
+    ledger.forEach(awaited::add);
+    Set<String> spent = Set.copyOf(awaited.takeSpentKeys());
+    ledger.removeIf(miss -> spent.contains(miss.key()));
+    ledger.addAll(awaited.takeUnsaved());
+    var ofSuccessor = new AwaitedSchemas();
+    ledger.forEach(
+        miss -> SchemaMiss.parse(miss.key(), miss.toBytes()).ifPresent(ofSuccessor::add));
+    List<Long> bySuccessor = new ArrayList<>();
+
+    save(8);
+    new LateSchemaWatcher(ofSuccessor, ms -> job, ms -> true).look(nowMs, bySuccessor::add);
+
+    assertThat(reopened()).containsExactly(0L).isEqualTo(bySuccessor);
   }
 
   @Test

@@ -58,6 +58,11 @@ public final class SavedSchema {
     return SchemaCache.at(address).saved(id).isPresent();
   }
 
+  /** How many ids from this one up have a copy. It never falls. */
+  public static int savedIdsFrom(String address, int id) {
+    return SchemaCache.at(address).savedIdsFrom(id);
+  }
+
   /** Whether the copies that have been restored show that an id has stood for two schemas. */
   public static boolean isReused(String address, int id) {
     return !Registered.areAlike(SchemaCache.at(address).copiesOf(id));

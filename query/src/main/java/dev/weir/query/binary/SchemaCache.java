@@ -10,12 +10,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -82,7 +84,7 @@ final class SchemaCache {
   private final Map<Integer, Registered> known = new ConcurrentHashMap<>();
 
   /** An id has several copies if a registry that had lost its schema gave the id to another. */
-  private final Map<Integer, Set<Registered>> saved = new ConcurrentHashMap<>();
+  private final NavigableMap<Integer, Set<Registered>> saved = new ConcurrentSkipListMap<>();
 
   private final AtomicInteger edition = new AtomicInteger();
 
@@ -159,6 +161,10 @@ final class SchemaCache {
 
   Set<Registered> copiesOf(int id) {
     return saved.getOrDefault(id, Set.of());
+  }
+
+  int savedIdsFrom(int id) {
+    return saved.tailMap(id).size();
   }
 
   Stream<Registered> copies() {
