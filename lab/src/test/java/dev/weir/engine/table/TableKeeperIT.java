@@ -227,6 +227,23 @@ class TableKeeperIT {
 
   @Test
   void aLostValueMayHaveReplacedAnyRowIfKeysDoNotNameRows() {
+    writeTwoRowsUnderOneKeyInAnOutage();
+    compactAway(2);
+
+    assertThat(ownersAt(rowsAfterOutage(), "other", 0, 20, LATER))
+        .containsExactly("first", UNKNOWN, "first");
+  }
+
+  @Test
+  void aTrimmedValueMayReplaceAnyRowStill() {
+    writeTwoRowsUnderOneKeyInAnOutage();
+    deleteBefore(name, 3);
+
+    assertThat(ownersAt(rowsAfterOutage(), "other", 0, 20, LATER))
+        .containsExactly("first", UNKNOWN, UNKNOWN);
+  }
+
+  private void writeTwoRowsUnderOneKeyInAnOutage() {
     KafkaFutures.await(admin.createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all());
     stoppedMs = nowMs();
     putAfresh(1, 0, "other", "first");
@@ -235,10 +252,6 @@ class TableKeeperIT {
       byte[] value = "{\"id\":\"%s\",\"owner\":\"second\"}".formatted(id).getBytes(UTF_8);
       KafkaFutures.await(producer.send(new ProducerRecord<>(name, 0, new byte[] {'7'}, value)));
     }
-    compactAway(2);
-
-    assertThat(ownersAt(rowsAfterOutage(), "other", 0, 20, LATER))
-        .containsExactly("first", UNKNOWN, "first");
   }
 
   @Test

@@ -191,6 +191,7 @@ class FollowedTableIT {
       await()
           .atMost(Site.PATIENCE)
           .until(() -> site.status().troubles().toString().contains("campaigns has bad rows"));
+      assertThat(first.output()).contains("has a bad row, that of key 'c'");
 
       first.stop(Site.PATIENCE);
       put(site, producer, "c", "mended");
