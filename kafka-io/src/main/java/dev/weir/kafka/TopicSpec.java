@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -34,6 +35,10 @@ public record TopicSpec(
   public static final Duration RESULTS_RETENTION = Duration.ofDays(7);
 
   public static final Duration ROLLUPS_RETENTION = Duration.ofDays(400);
+
+  /** A topic that somebody else made may lack only these, once nodes have repaired it. */
+  private static final Set<String> SET_ONLY_AT_CREATION =
+      Set.of("segment.ms", "unclean.leader.election.enable");
 
   /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
   public TopicSpec {
@@ -205,7 +210,7 @@ public record TopicSpec(
     topic.entries().stream()
         .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
         .forEach(entry -> lacking.remove(entry.name(), entry.value()));
-    return lacking.size() <= 2;
+    return lacking.size() <= 2 && !lacking.keySet().equals(SET_ONLY_AT_CREATION);
   }
 
   /** The required settings that a topic lacks, given the value that it has for each name. */

@@ -237,15 +237,23 @@ final class JobTopicMaintainer {
       raise(spec, config, "retention.bytes");
       long retentionMs = raise(spec, config, "retention.ms");
       jobRetentionMs = retentionMs < 0 ? OptionalLong.empty() : OptionalLong.of(retentionMs);
+    } else if (!spec.isCompacted()) {
+      Stream.of("retention.bytes", "retention.ms")
+          .filter(limit -> isInherited(config, limit))
+          .forEach(limit -> raise(spec, config, limit));
     }
-    ConfigEntry flush = config.get(TopicSpec.FLUSH);
     if (spec.isFlushed()
-        && flush != null
-        && flush.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG
-        && !flush.value().equals("1")
+        && isInherited(config, TopicSpec.FLUSH)
+        && !config.get(TopicSpec.FLUSH).value().equals("1")
         && setFirstAllowed(spec, TopicSpec.FLUSH, List.of("1")).isEmpty()) {
       noteShortcoming(spec, TopicSpec.FLUSH);
     }
+  }
+
+  /** Whether it has the brokers' value, which nobody chose for this topic. */
+  private static boolean isInherited(Config config, String setting) {
+    ConfigEntry entry = config.get(setting);
+    return entry != null && entry.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
   }
 
   /** Brings a limit as near to the wanted one as Kafka allows, and gives what it then is. */

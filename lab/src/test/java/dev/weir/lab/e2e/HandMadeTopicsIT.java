@@ -9,6 +9,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.node.JobRemoval;
 import dev.weir.kafka.TopicNames;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,6 +94,21 @@ class HandMadeTopicsIT {
     MistakesIT.assertExplained(site.startNode(), "take over " + topics.status());
 
     assertThat(setting(topics.status(), "cleanup.policy")).isEqualTo("compact");
+  }
+
+  @Test
+  void aBrokersDefaultRetentionDoesNotEndTheTotalsButAnOperatorsChoiceStays() throws Exception {
+    create(topics.rollups(), Map.of("cleanup.policy", "delete"));
+    create(topics.quarterHours(), Map.of("retention.ms", "86400000"));
+
+    startJob();
+
+    assertThat(setting(topics.rollups(), "retention.ms"))
+        .isEqualTo(Long.toString(Duration.ofDays(400).toMillis()));
+    assertThat(setting(topics.rollups(), "retention.bytes")).isEqualTo("-1");
+    assertThat(setting(topics.quarterHours(), "retention.ms")).isEqualTo("86400000");
+    writeAnOrder(topics.rollups());
+    assertThat(removable()).contains(topics.quarterHours()).doesNotContain(topics.rollups());
   }
 
   private ChildProcess startJob() {
