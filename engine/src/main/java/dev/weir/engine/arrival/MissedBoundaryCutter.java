@@ -52,8 +52,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Cuts the boundaries at which nobody read a partition's end, because they were before the job
  * began, no node was up, or the leader could not be reached. All that is left to go by is the
- * producers' timestamps, so the cuts say how far they may be wrong. Only those that say where a job
- * begins are taken at their word: its first, and those of its lead-in.
+ * producers' timestamps, so the cuts say how far they may be wrong. What the log held when the job
+ * first started is taken at its word.
  */
 final class MissedBoundaryCutter implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(MissedBoundaryCutter.class);
@@ -189,11 +189,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
 
     /** This partition's entry in the cut at a boundary. */
     WindowBoundaryCut.End cut(long boundaryMs, boolean isBelieved) {
-      boolean takesNothing = fromLogStart && nextMs <= leadInEndMs();
       stretch.hadReached(Math.max(readBefore(nextMs), seenEnd.orElse(0)));
       long offset = stretch.cut(at.offset(), believedAfter);
       CutDoubt doubt = stretch.doubtOf(offset);
-      if (isBelieved && (isFirstCut || takesNothing || !startsInThePast())) {
+      if (isBelieved) {
         doubt = stretch.believe(offset, isFirstCut);
       } else if (seenEnd.isPresent()) {
         doubt = CutDoubt.of(seenEnd.getAsLong(), offset, seenEnd.getAsLong());
