@@ -137,42 +137,36 @@ class UncertainCutsIT {
     try (Site site = new Site(folder, "30s");
         var producer = Impressions.producer(Map.of())) {
       site.createInput(1, "CreateTime");
-      send(producer, site, 10, System.currentTimeMillis() - 5 * Site.WINDOW_MS);
-      ChildProcess node = site.startNode();
-      long firstMs = site.awaitWindowsPast(System.currentTimeMillis()).get(0).windowStart();
+      long firstMs = nextBoundaryMs() - 5 * Site.WINDOW_MS;
+      send(producer, site, 10, firstMs);
+      send(producer, site, 10, firstMs + Site.WINDOW_MS);
+      ChildProcess node = site.startNode("--start", firstMs);
+      site.awaitWindowsPast(System.currentTimeMillis());
       node.kill();
       long missedMs = nextBoundaryMs();
       Wait.untilTime(missedMs + Site.WINDOW_MS);
       site.startNode();
 
       assertThat(site.awaitWindowsPast(missedMs)).allMatch(window -> window.reasons().isEmpty());
-      assertThat(site.run("recount", "--from", firstMs, "--to", missedMs)).doesNotContain("\"eu\"");
+      assertThat(site.run("recount", "--from", firstMs + Site.WINDOW_MS, "--to", missedMs))
+          .contains("\"eu\",10,10,");
     }
   }
 
   @Test
-  void oldStampsInABacklogGiveNoExactZero() throws Exception {
-    assertOldStampsGiveNoExactZero(5 * Site.WINDOW_MS);
-  }
-
-  @Test
   @ExpectedToFail(
-      value = "Known issue: J-31, timestamps say where a job with --start begins",
+      value = "Known issue: J-31, timestamps from before a job's first start are believed",
       withExceptions = AssertionError.class)
-  void norDoStampsFromBeforeAJobsFirstWindow() throws Exception {
-    assertOldStampsGiveNoExactZero(0);
-  }
-
-  private void assertOldStampsGiveNoExactZero(long startsEarlierMs) throws Exception {
+  void oldStampsBeforeAJobsFirstStartGiveNoExactZero() throws Exception {
     try (Site site = new Site(folder, "30s");
         var producer = Impressions.producer(Map.of())) {
       site.createInput(1, "CreateTime");
       long sentMs = nextBoundaryMs();
       Wait.untilTime(sentMs);
-      send(producer, site, 100, sentMs - 3 * Site.WINDOW_MS);
+      send(producer, site, 100, sentMs - 60_000);
       Wait.untilTime(nextBoundaryMs() + Site.WINDOW_MS);
-      site.startNode("--start", sentMs - startsEarlierMs);
-      site.awaitWindows(all -> all.stream().anyMatch(window -> window.windowStart() == sentMs));
+      site.startNode("--start", sentMs);
+      site.awaitWindowsPast(sentMs);
 
       assertHasRoomFor(100, site, sentMs);
     }

@@ -138,7 +138,7 @@ class WindowsByArrivalIT {
       node.kill();
 
       site.limitHeap("64m");
-      String bill = site.run("recount", "--from", fromMs, "--to", toMs, "--accept=uncertain_cut");
+      String bill = site.run("recount", "--from", fromMs, "--to", toMs);
 
       assertThat(bill).contains("\"c\",\"eu\",%d,%d,".formatted(windows, windows));
     }
@@ -400,7 +400,7 @@ class WindowsByArrivalIT {
 
       List<RawResultRecord> results = site.results(site.topics().results());
       assertThat(results.stream().filter(RawResultRecord::isRow))
-          .extracting(row -> row.json().at("/measures/impressions/estimate").asLong())
+          .extracting(row -> row.json().at("/measures/impressions/high").asLong())
           .containsExactly(201L, 200L);
       assertThat(total(results, "events_late")).isOne();
       assertThat(total(results, "events_wild")).isOne();
