@@ -10,6 +10,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.BoundaryEndReader.Reading;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.LeaderOffsetsProbe;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,9 @@ import org.apache.kafka.common.IsolationLevel;
  */
 final class BoundaryCutter implements WorkerThread.Task {
   private static final long DESCRIBE_EVERY_MS = 1000;
-  private static final Duration PROOF_TIME = Duration.ofSeconds(1);
+
+  /** A proof that is too slow for its boundary still tells of new leaders and partitions. */
+  private static final Duration PROOF_TIME = TopicLeadersProbe.USUAL_PATIENCE;
 
   /** The topic is described this long before a boundary, so that new partitions are cut too. */
   private static final long DESCRIBE_AHEAD_MS = 100;

@@ -24,6 +24,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
@@ -266,7 +267,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     if (partitionsToCut(known, cuts.accepted().ofTopic(known.topicId()), lastMs).isEmpty()) {
       return false;
     }
-    TopicLeaders topic = KafkaFutures.await(offsets.leaders().prove(CHECK_PATIENCE));
+    TopicLeaders topic =
+        KafkaFutures.await(offsets.leaders().prove(TopicLeadersProbe.USUAL_PATIENCE));
     AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
     List<Behind> behind = partitionsBehind(topic, accepted, lastMs);
     long firstMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(0);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -34,6 +35,9 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
 
   private static final long RETRY_MS = 50;
 
+  /** Enough for a new connection, or for a proof and a second question. */
+  private static final int ROUND_TRIPS = 4;
+
   /** A search by time may go to disk, so no other question waits behind one. */
   private static final int SEARCH_CONNECTION = 1;
 
@@ -51,7 +55,10 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
   private final AtomicReference<TopicLeaders> latest;
   private final Duration answerTime;
 
-  /** One whose answers fail after a second. */
+  /** By broker, how long its last answer took, even if that came too late to count. */
+  private final Map<Integer, Long> tookNs = new ConcurrentHashMap<>();
+
+  /** One whose answers fail after a second, or later from a leader that was slow last time. */
   public LeaderOffsetsProbe(KafkaSettings kafka, String topic) {
     this(new TopicLeadersProbe(kafka), topic, Duration.ofSeconds(1));
   }
@@ -128,10 +135,17 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
     for (int partition : partitions) {
       answers.put(
           partition,
-          new CompletableFuture<T>().orTimeout(answerTime.toNanos(), TimeUnit.NANOSECONDS));
+          new CompletableFuture<T>()
+              .orTimeout(patienceWith(partition).toNanos(), TimeUnit.NANOSECONDS));
     }
     new Lookup<>(timeMs, request, Map.copyOf(answers)).attempt(List.copyOf(partitions));
     return answers;
+  }
+
+  private Duration patienceWith(int partition) {
+    long lastNs = latest.get().leaderOf(partition).map(Node::id).map(tookNs::get).orElse(0L);
+    long wantedNs = Math.min(ROUND_TRIPS * lastNs, TopicLeadersProbe.USUAL_PATIENCE.toNanos());
+    return Duration.ofNanos(Math.max(answerTime.toNanos(), wantedNs));
   }
 
   private final class Lookup<T> {
@@ -157,15 +171,22 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
                 leader -> byLeader.computeIfAbsent(leader, any -> new ArrayList<>()).add(question),
                 () -> leaderless.add(partition));
       }
-      byLeader.forEach(
-          (leader, asked) ->
-              quorum
-                  .client()
-                  .execute(
-                      brokers ->
-                          request.send(
-                              brokers, leader, asked, this::refuse, found -> hear(asked, found))));
+      byLeader.forEach(this::send);
       retry(leaderless);
+    }
+
+    private void send(Node leader, List<Question> asked) {
+      long askedNs = System.nanoTime();
+      Consumer<Map<Integer, T>> handler =
+          found -> {
+            if (!found.isEmpty()) {
+              tookNs.put(leader.id(), System.nanoTime() - askedNs);
+            }
+            hear(asked, found);
+          };
+      quorum
+          .client()
+          .execute(brokers -> request.send(brokers, leader, asked, this::refuse, handler));
     }
 
     private void refuse(int partition, ApiException error) {
@@ -186,7 +207,7 @@ public final class LeaderOffsetsProbe implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // Every outcome goes to the answers.
     private void retry(List<Integer> partitions) {
       if (!partitions.isEmpty()) {
-        prove(answerTime)
+        prove(patienceWith(partitions.get(0)))
             .whenCompleteAsync(
                 (leaders, failure) -> {
                   if (failure == null) {

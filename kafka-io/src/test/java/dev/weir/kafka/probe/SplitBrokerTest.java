@@ -31,6 +31,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -89,6 +90,20 @@ class SplitBrokerTest extends ThreeStubBrokers {
               answerOf(() -> leaders.ends(List.of(0), IsolationLevel.READ_COMMITTED).get(0))
                   .offset())
           .isEqualTo(12);
+    }
+  }
+
+  @Test
+  void aCutterLearnsToWaitForALeaderThatIsFarAway() {
+    brokers.get(0).beforeListing =
+        () -> new CompletableFuture<>().completeOnTimeout(0, 1500, TimeUnit.MILLISECONDS).join();
+    try (var leaders = new LeaderOffsetsProbe(kafka, TOPIC)) {
+      assertThat(leaders.prove(LONG).join().epochOf(0)).isEqualTo(1);
+      assertThat(
+              Stream.generate(() -> leaders.starts(List.of(0)).get(0))
+                  .limit(6)
+                  .anyMatch(asked -> asked.handle((start, failure) -> failure == null).join()))
+          .isTrue();
     }
   }
 
