@@ -35,8 +35,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -150,16 +152,20 @@ public final class JobChanger {
         history ->
             (!raisesFormat || history.latest().format() == JobManifest.FORMAT)
                 && history.find(jobFile).equals(Optional.of(history.latest()));
+    return insist(() -> attempt(jobFile, true, isDone), WorkerThread::rest);
+  }
+
+  static JobManifest insist(Supplier<JobManifest> change, LongConsumer restMs) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return attempt(jobFile, true, isDone);
+        return change.get();
       } catch (KafkaException e) {
         if (attempt == MOST_ATTEMPTS || e instanceof AuthorizationException) {
           throw new SetupException(
               "The change could not be confirmed: " + e.getMessage() + " Run this again.", e);
         }
         // Rivals fence each other, so their attempts must spread out until one fits between them.
-        WorkerThread.rest(
+        restMs.accept(
             ThreadLocalRandom.current()
                 .nextLong(LONGEST_JITTER_MS << Math.min(attempt - 1, MOST_DOUBLINGS)));
       }

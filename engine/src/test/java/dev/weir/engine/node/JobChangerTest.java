@@ -1,15 +1,19 @@
 package dev.weir.engine.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Job;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.status.NodeStatus;
 import dev.weir.query.JobFile;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.junit.jupiter.api.Test;
 
 class JobChangerTest {
@@ -31,6 +35,28 @@ class JobChangerTest {
     assertThatThrownBy(
             () -> JobChanger.requireRoomFor(IntStream.range(0, 16).mapToObj(n -> n + table), table))
         .hasMessageContaining("new `namespace:`");
+  }
+
+  @Test
+  void rivalsSpreadTheirAttemptsOutUntilASlowOneFitsBetweenThem() {
+    List<Long> firstPausesMs = new ArrayList<>();
+    List<Long> lastPausesMs = new ArrayList<>();
+    for (int rival = 0; rival < 100; rival++) {
+      List<Long> pausesMs = new ArrayList<>();
+      Supplier<JobManifest> fenced =
+          () -> {
+            throw new ProducerFencedException("Fenced.");
+          };
+      assertThatThrownBy(() -> JobChanger.insist(fenced, pausesMs::add))
+          .hasMessageContaining("Run this again");
+      firstPausesMs.add(pausesMs.get(0));
+      lastPausesMs.add(pausesMs.get(pausesMs.size() - 1));
+    }
+    assertThat(firstPausesMs).allMatch(ms -> ms < 1000);
+    assertThat(lastPausesMs)
+        .allMatch(ms -> ms < 16_000)
+        .anyMatch(ms -> ms > 10_000)
+        .anyMatch(ms -> ms < 6000);
   }
 
   @Test

@@ -9,7 +9,9 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -83,6 +85,34 @@ class BrokerClientTest {
         }
       }
     }
+  }
+
+  @Test
+  void theQuestionsOfManyProofsShareOneRoundTrip() throws IOException {
+    int questions = 50;
+    Map<Thread, Integer> heardByConnection = new ConcurrentHashMap<>();
+    try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      StubBroker.accept(
+          server,
+          0,
+          request -> {
+            heardByConnection.merge(Thread.currentThread(), 1, Integer::sum);
+            return StubBroker.SILENCE;
+          });
+      var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
+      try (BrokerClient client = new BrokerClient(kafka, "events")) {
+        // On a busy machine, a connection can be given up before it has carried them all.
+        for (int round = 0; round < 3 && !heardByConnection.containsValue(questions); round++) {
+          List<Boolean> answers = new ArrayList<>();
+          IntStream.range(0, questions).forEach(any -> client.ping(broker, answers::add));
+          while (answers.size() < questions && !heardByConnection.containsValue(questions)) {
+            client.poll(50);
+          }
+        }
+      }
+    }
+    assertThat(heardByConnection).containsValue(questions);
   }
 
   private static void pingUntil(boolean isAnswered, BrokerClient client, Node broker) {

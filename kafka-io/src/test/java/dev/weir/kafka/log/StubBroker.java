@@ -20,6 +20,9 @@ import org.apache.kafka.common.utils.Utils;
 /** Speaks Kafka's protocol on a socket, with the answers that a test gives it. */
 public final class StubBroker {
 
+  /** In place of an answer, it leaves a request unanswered and goes on to the next. */
+  static final ApiMessage SILENCE = new ApiVersionsResponseData();
+
   private StubBroker() {}
 
   /**
@@ -51,6 +54,8 @@ public final class StubBroker {
         ApiMessage body = isHandshake ? versions() : answers.apply(request);
         if (body == null) {
           return;
+        } else if (body.equals(SILENCE)) {
+          continue;
         }
         byte[] answer = serialize(asked, body);
         out.writeInt(answer.length);
