@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -104,12 +106,27 @@ public final class JobHistory {
       TopicPartition partition = new TopicPartition(topics.job(), 0);
       long end = reader.end(partition);
       endCheck.accept(end);
+      var isDamaged = new AtomicBoolean();
+      Consumer<ConsumerRecord<byte[], byte[]>> take =
+          record ->
+              Optional.ofNullable(record.value())
+                  .ifPresent(json -> history.set(history.get().plus(json, topics)));
       reader.readRange(
           partition,
           0,
           end,
-          RecordSink.of(record -> history.set(history.get().plus(record.value(), topics)))
-              .onDamage(RecordSink.Damage.MEND_OR_FAIL));
+          RecordSink.of(take)
+              .withTombstones()
+              .mending()
+              .whenPassedOver((any, offset) -> isDamaged.set(true)));
+      if (isDamaged.get()) {
+        Consumer<ConsumerRecord<byte[], byte[]>> takeSpare =
+            record ->
+                SpareManifests.in(record)
+                    .ifPresent(spare -> history.set(history.get().plus(spare)));
+        reader.readRange(partition, 0, end, RecordSink.of(takeSpare).mending());
+        DamagedJobTopic.requireHarmless(history.get(), reader, topics);
+      }
     }
     return Optional.of(history.get()).filter(found -> !found.versions.isEmpty());
   }

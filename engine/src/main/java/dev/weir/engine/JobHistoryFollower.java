@@ -78,15 +78,17 @@ public final class JobHistoryFollower implements Supplier<JobHistory> {
     history = change.apply(history);
   }
 
-  /** Takes in each new record until the result is closed. One that it cannot read is fatal. */
+  /**
+   * Takes in each new record until the result is closed. One of a later format is fatal. One that
+   * no replica has is left to the next {@link #refresh}.
+   */
   public TopicFollower.Following follow(CompletableFuture<Void> failure) {
     return TopicFollower.follow(
         kafka,
         TopicFollower.Lane.CONTROL,
         new TopicPartition(topics.job(), 0),
         FollowFrom.BEGINNING,
-        RecordSink.of(record -> update(known -> known.plus(record.value(), topics)))
-            .onDamage(RecordSink.Damage.MEND_OR_FAIL),
+        RecordSink.of(record -> update(known -> known.plus(record.value(), topics))).mending(),
         failure::completeExceptionally);
   }
 }

@@ -8,10 +8,13 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -46,8 +49,8 @@ final class CutsTopic implements WorkerThread.Task {
             setup.first().firstWindowMs(),
             timeMs -> setup.history().get().jobAt(timeMs).windowLengthMs());
     partition = new TopicPartition(setup.topics().cuts(), 0);
-    reader = reader(kafka, 5000);
-    past = new PastCuts(() -> reader(kafka, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
+    reader = reader(setup, 5000);
+    past = new PastCuts(() -> reader(setup, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
     // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.
     producer =
         kafka.producer(
@@ -70,8 +73,16 @@ final class CutsTopic implements WorkerThread.Task {
                 0));
   }
 
-  private CutsTopicReader reader(KafkaSettings kafka, int cutsAtATime) {
-    return new CutsTopicReader(TopicReader.lasting(kafka, cutsAtATime), partition);
+  private CutsTopicReader reader(InputSourceContext setup, int cutsAtATime) {
+
+    return new CutsTopicReader(
+        TopicReader.lasting(setup.kafka(), cutsAtATime),
+        partition,
+        (topicId, receiver) -> {
+          TopicLeaders input = TopicLeadersProbe.await(setup.kafka(), setup.topic());
+          LostCutRestorer.rebuild(
+              setup, schedule, topicId.orElse(input.topicId()), input.partitions(), receiver);
+        });
   }
 
   /**
@@ -88,11 +99,9 @@ final class CutsTopic implements WorkerThread.Task {
 
   @Override
   public void step() {
-    AcceptedCuts next = accepted;
-    for (WindowBoundaryCut cut : reader.poll()) {
-      next = next.plus(cut);
-    }
-    publish(next);
+    var next = new AtomicReference<>(accepted);
+    reader.poll(cut -> next.set(next.get().plus(cut)));
+    publish(next.get());
   }
 
   private synchronized void publish(AcceptedCuts next) {

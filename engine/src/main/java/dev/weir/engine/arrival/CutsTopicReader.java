@@ -5,15 +5,27 @@ import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the proposals in the cuts topic, in order. One thread at a time. */
 final class CutsTopicReader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** A cut is written after its boundary, but for the skew between clocks. */
+  private static final long SKEW_MS = 1000;
+
+  /** The cuts that results went by. */
+  interface Published {
+    /** Hands them over in order, as cuts of the input that has an id, or else of today's. */
+    void forEach(Optional<String> topicId, Consumer<WindowBoundaryCut> receiver);
+  }
+
+  private final Published published;
   private final TopicReader topic;
   private final TopicPartition partition;
   private long endAtStart;
@@ -27,7 +39,11 @@ final class CutsTopicReader implements AutoCloseable {
   private long firstBoundaryMs;
   private volatile long firstTakenAtMs;
 
-  CutsTopicReader(TopicReader topic, TopicPartition partition) {
+  /** Whether it has passed a batch that no replica has, and has yet to make up for it. */
+  private boolean lacksCuts;
+
+  CutsTopicReader(TopicReader topic, TopicPartition partition, Published published) {
+    this.published = published;
     this.topic = topic;
     this.partition = partition;
   }
@@ -56,13 +72,45 @@ final class CutsTopicReader implements AutoCloseable {
     return topic.hasReached(Map.of(partition, endAtStart));
   }
 
-  List<WindowBoundaryCut> poll() {
-    List<WindowBoundaryCut> cuts = new ArrayList<>();
+  void poll(Consumer<WindowBoundaryCut> receiver) {
+    Consumer<WindowBoundaryCut> cuts =
+        cut -> Optional.of(cut).filter(this::counts).ifPresent(receiver);
+    Consumer<ConsumerRecord<byte[], byte[]>> take =
+        record ->
+            Optional.ofNullable(record.value())
+                .flatMap(CutJson::parse)
+                .ifPresent(
+                    cut -> {
+                      replaceDamaged(
+                          Optional.of(cut.topicId()),
+                          Math.max(record.timestamp(), cut.takenAtMs()) + SKEW_MS,
+                          cuts);
+                      cuts.accept(cut);
+                    });
     topic.step(
-        RecordSink.of(it -> CutJson.parse(it.value()).filter(this::counts).ifPresent(cuts::add))
-            .onDamage(RecordSink.Damage.MEND_OR_FAIL),
+        RecordSink.of(take)
+            .withTombstones()
+            .mending()
+            .whenPassedOver((any, offset) -> lacksCuts = true),
         POLL);
-    return cuts;
+    if (lacksCuts && hasCaughtUp()) {
+      replaceDamaged(Optional.empty(), Long.MAX_VALUE, cuts);
+    }
+  }
+
+  /** A damaged cut may have won, so what results went by must come before any that lost to it. */
+  private void replaceDamaged(
+      Optional<String> topicId, long untilMs, Consumer<WindowBoundaryCut> cuts) {
+    if (lacksCuts) {
+      published.forEach(
+          topicId,
+          cut -> {
+            if (cut.boundaryMs() <= untilMs) {
+              cuts.accept(cut);
+            }
+          });
+      lacksCuts = false;
+    }
   }
 
   private boolean counts(WindowBoundaryCut cut) {

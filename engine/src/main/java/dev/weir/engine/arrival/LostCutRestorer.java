@@ -1,6 +1,7 @@
 package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.CutsFromDecisions;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceContext;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,10 +42,29 @@ final class LostCutRestorer {
     if (!found.partitions().isEmpty() && !found.lastWriter().equals(CutsFromDecisions.WRITER)) {
       return;
     }
-    long bytesEach = BYTES_PER_BOUNDARY + (long) Long.BYTES * input.partitions();
+    rebuild(setup, cuts.schedule(), input.topicId(), input.partitions(), this::propose);
+    unconfirmed.forEach(KafkaFutures::await);
+    if (lastMs > 0) {
+      if (!hasLast(cuts.await(this::hasLast, PATIENCE_MS))) {
+        throw new TimeoutException("The restored cuts cannot be read back");
+      }
+      LOG.warn(
+          "Topic {} had lost its cuts. Those up to {} are restored from the results' offsets",
+          setup.topics().cuts(),
+          Instant.ofEpochMilli(lastMs));
+    }
+  }
+
+  /** Hands over the cuts that results went by, oldest first. */
+  static void rebuild(
+      InputSourceContext setup,
+      CutSchedule schedule,
+      String topicId,
+      int partitions,
+      Consumer<WindowBoundaryCut> receiver) {
+    long bytesEach = BYTES_PER_BOUNDARY + (long) Long.BYTES * partitions;
     int boundaries = Math.toIntExact(setup.bytesForCuts() / 2 / bytesEach);
-    var rebuilt =
-        new CutsFromDecisions(cuts.schedule(), input.topicId(), boundaries, this::propose);
+    var rebuilt = new CutsFromDecisions(schedule, topicId, boundaries, receiver);
     long firstMs = setup.first().firstWindowMs();
     if (firstMs <= setup.clock().nowMs()) {
       setup.firstTopicId().ifPresent(id -> rebuilt.noteInput(id, firstMs));
@@ -53,16 +74,6 @@ final class LostCutRestorer {
       decisions.forEachResult(decision -> setup.ownPart(decision).ifPresent(rebuilt::add));
     }
     rebuilt.finish();
-    unconfirmed.forEach(KafkaFutures::await);
-    if (lastMs > 0) {
-      if (!hasLast(cuts.await(this::hasLast, PATIENCE_MS))) {
-        throw new TimeoutException("The restored cuts cannot be read back");
-      }
-      LOG.warn(
-          "Topic {} had lost its cuts. Those up to {} are restored from the results' offsets",
-          topics.cuts(),
-          Instant.ofEpochMilli(lastMs));
-    }
   }
 
   private boolean hasLast(AcceptedCuts accepted) {

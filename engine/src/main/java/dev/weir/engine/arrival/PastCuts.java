@@ -52,7 +52,7 @@ final class PastCuts implements AutoCloseable {
       begin(fromMs, toMs);
     }
     if (reader != null) {
-      reader.poll().forEach(this::take);
+      reader.poll(this::take);
       if (reader.hasCaughtUp()) {
         close();
       }

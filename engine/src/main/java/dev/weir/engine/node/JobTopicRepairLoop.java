@@ -8,6 +8,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.SpareManifests;
 import dev.weir.engine.table.NodeTables;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
@@ -38,6 +39,7 @@ final class JobTopicRepairLoop {
   private final JobTopicWatcher watcher;
   private volatile String fault = "";
   private long nextLookMs;
+  private int versionsWithSpares;
 
   JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics, NodeTables tables) {
     this.tables = tables;
@@ -69,6 +71,16 @@ final class JobTopicRepairLoop {
       keepHistory();
     }
     ownTopics.jobRetentionMs().ifPresent(this::renewHistory);
+    keepSpares();
+  }
+
+  private void keepSpares() {
+    JobHistory history = context.history().get();
+    if (history.versions().size() > versionsWithSpares) {
+      SpareManifests.lacking(context.kafka(), context.topics(), history)
+          .forEach(spare -> await(context.producer().send(spare)));
+      versionsWithSpares = history.versions().size();
+    }
   }
 
   /**

@@ -24,6 +24,7 @@ final class CopyMark {
     return new ProducerRecord<>(new TopicNames(table.namespace()).job(), 0, null, mark);
   }
 
+  /** A batch that no replica has may have been the mark. */
   static boolean exists(KafkaSettings kafka, FollowedTable table) {
     AtomicBoolean found = new AtomicBoolean();
     var mark = of(table);
@@ -31,7 +32,10 @@ final class CopyMark {
       reader.readAll(
           mark.topic(),
           RecordSink.of(
-              record -> found.compareAndSet(false, Arrays.equals(record.value(), mark.value()))));
+                  record -> found.compareAndSet(false, Arrays.equals(record.value(), mark.value())))
+              .withTombstones()
+              .mending()
+              .whenPassedOver((any, offset) -> found.set(true)));
     }
     return found.get();
   }

@@ -114,7 +114,9 @@ class PastCutsTest {
     MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
     consumer.assign(List.of(CUTS));
     var kafka = new KafkaSettings("unused:9092", Map.of());
-    var reader = new CutsTopicReader(new TopicReader(kafka, consumer, Duration.ZERO), CUTS);
+    var reader =
+        new CutsTopicReader(
+            new TopicReader(kafka, consumer, Duration.ZERO), CUTS, (topicId, receiver) -> {});
     consumer.updateBeginningOffsets(Map.of(CUTS, 0L));
     consumer.updateEndOffsets(Map.of(CUTS, (long) topic.size()));
     for (int offset = 0; offset < topic.size(); offset++) {

@@ -12,6 +12,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.result.LateMark;
 import dev.weir.kafka.JsonRecords;
@@ -27,16 +28,20 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of the job topic and of the results are damaged on some of three replicas, or on all. */
 class DamagedBatchIT {
@@ -126,9 +131,6 @@ class DamagedBatchIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: J-45, a batch of the job topic that no replica has stops every start",
-      withExceptions = AssertionError.class)
   void aLaterCopyOfTheJobStandsInForADamagedOne() throws Exception {
     try (LocalKafka kafka = LocalKafka.in(folder).start();
         Admin admin = kafka.settings().admin();
@@ -142,6 +144,86 @@ class DamagedBatchIT {
       assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
           .doesNotThrowAnyException();
     }
+  }
+
+  @Test
+  void aJobResumesThoughItsDefinitionAndItsCutsAreDamaged() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        Site site = new Site(folder, "30s", JobFile.defaultText(), kafka.settings());
+        var producer = Impressions.producer(Map.of("bootstrap.servers", kafka.bootstrap()))) {
+      site.createInput(1, "CreateTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      new Impressions(site.input()).send(producer, 500, 1);
+      long toMs =
+          WindowArithmetic.ceiling(System.currentTimeMillis(), Site.WINDOW_MS) + 2 * Site.WINDOW_MS;
+      site.awaitWindowsPast(toMs);
+      List<String> bill = bill(site, fromMs, toMs);
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  Files.readString(logOf(kafka, 0, site.topics().job()), ISO_8859_1)
+                      .contains("spare"));
+      node.kill();
+
+      damage(kafka, site.topics().job(), "job_file", 0);
+      damageBatches(logOf(kafka, 0, site.topics().cuts()), any -> true);
+      site.startNode("--roles", "reader,merger");
+
+      site.awaitWindowsPast(System.currentTimeMillis());
+      assertThat(bill(site, fromMs, toMs)).isNotEmpty().isEqualTo(bill);
+    }
+  }
+
+  @Test
+  void aJobIsNotTakenBackToTheVersionBeforeADamagedOne() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        Site site = new Site(folder, "30s", JobFile.defaultText(), kafka.settings())) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      node.kill();
+      String changed = site.jobText().replace("deadline: 30s", "deadline: 31s");
+      Site.succeed(site.start("apply", "--job", site.write("changed.yaml", changed)));
+
+      damage(kafka, site.topics().job(), "deadline: 31s", 0);
+
+      assertThatThrownBy(() -> JobManifest.read(kafka.settings(), site.topics()))
+          .hasMessageContaining("version 2");
+    }
+  }
+
+  private static List<String> bill(Site site, long fromMs, long toMs) {
+    return site.run(
+            "recount", "--from", Instant.ofEpochMilli(fromMs), "--to", Instant.ofEpochMilli(toMs))
+        .lines()
+        .filter(line -> line.matches("\\S+,\\S+"))
+        .toList();
+  }
+
+  private static Path logOf(LocalKafka kafka, int broker, String topic) {
+    return kafka.broker(broker).dataDir().resolve(topic + "-0/" + "0".repeat(20) + ".log");
+  }
+
+  private static void damageBatches(Path log, Predicate<RecordBatch> isChosen) throws IOException {
+    try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+      long end = 0;
+      for (RecordBatch batch : batchesOf(log)) {
+        end += batch.sizeInBytes();
+        if (isChosen.test(batch)) {
+          invertByte(file, end - 1);
+        }
+      }
+    }
+  }
+
+  private static List<RecordBatch> batchesOf(Path log) throws IOException {
+    List<RecordBatch> batches = new ArrayList<>();
+    MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log)))
+        .batches()
+        .forEach(batches::add);
+    return batches;
   }
 
   private static List<JsonNode> exportedBefore(Site site, String into, long untilMs) {
@@ -165,19 +247,11 @@ class DamagedBatchIT {
   }
 
   private static void damageLargestBatch(LocalKafka kafka, String topic) throws IOException {
-    Path log = kafka.broker(0).dataDir().resolve(topic + "-0/" + "0".repeat(20) + ".log");
-    long end = 0;
-    int largest = 0;
-    long last = 0;
-    for (var batch :
-        MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log))).batches()) {
-      end += batch.sizeInBytes();
-      last = batch.sizeInBytes() > largest ? end - 1 : last;
-      largest = Math.max(largest, batch.sizeInBytes());
-    }
-    try (var file = new RandomAccessFile(log.toFile(), "rw")) {
-      invertByte(file, last);
-    }
+    Path log = logOf(kafka, 0, topic);
+    long offset =
+        Collections.max(batchesOf(log), Comparator.comparing(RecordBatch::sizeInBytes))
+            .baseOffset();
+    damageBatches(log, batch -> batch.baseOffset() == offset);
   }
 
   private static void invertByte(RandomAccessFile file, long at) throws IOException {
@@ -210,7 +284,7 @@ class DamagedBatchIT {
   private static void damage(LocalKafka kafka, String topic, String text, int... brokers)
       throws IOException {
     for (int broker : brokers) {
-      Path log = kafka.broker(broker).dataDir().resolve(topic + "-0/" + "0".repeat(20) + ".log");
+      Path log = logOf(kafka, broker, topic);
       int at =
           await()
               .atMost(Site.PATIENCE)
