@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -39,6 +41,23 @@ public record InputSourceContext(
       long bytesForCuts,
       CompletableFuture<Void> failure) {
     this(kafka, history, clock, settings, node, bytesForCuts, failure, 0);
+  }
+
+  /** For a command that reads a version's past input. It looks at the topics' settings once. */
+  public static InputSourceContext ofCommand(
+      KafkaSettings kafka, Admin admin, JobHistory history, JobManifest manifest, LogClock clock) {
+    Job job = history.job(manifest);
+    var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
+    IntStream.range(1, job.sources().count()).forEach(s -> settings.ofSource(s, history));
+    settings.look();
+    return new InputSourceContext(
+        kafka,
+        new JobHistoryFollower(kafka, new TopicNames(job.namespace()), history),
+        clock,
+        settings,
+        "recount",
+        HeapShare.CUTS.of(Runtime.getRuntime().maxMemory()),
+        new CompletableFuture<>());
   }
 
   /**

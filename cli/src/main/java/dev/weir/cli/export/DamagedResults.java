@@ -3,6 +3,7 @@ package dev.weir.cli.export;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.late.LostMarks;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -28,10 +29,14 @@ import org.slf4j.LoggerFactory;
 final class DamagedResults implements Replay.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(DamagedResults.class);
 
+  /** A mark comes this long after its result at most, unless no node ran in between. */
+  private static final long LONGEST_MARKING_MS = 24 * 3_600_000L;
+
   private final TopicReader reader;
   private final FlattenersByJobVersion flatteners;
   private final TopicPartition partition;
   private final RawResultRecord next;
+  private final long nextOffset;
   private final Map<String, Row> lacking = new LinkedHashMap<>();
 
   private Optional<RawResultRecord> previous = Optional.empty();
@@ -47,6 +52,7 @@ final class DamagedResults implements Replay.Listener {
     this.flatteners = flatteners;
     partition = TopicReader.partitionOf(window);
     next = RawResultRecord.parse(window.value(), 0).orElseThrow();
+    nextOffset = window.offset();
     long start = reader.start(partition);
     for (long until = window.offset(), step = 100;
         previous.isEmpty() && until > start;
@@ -103,6 +109,23 @@ final class DamagedResults implements Replay.Listener {
       reader.readSince(partition, fromMs, RecordSink.of(strikeOff).mending());
     }
     return List.copyOf(lacking.values());
+  }
+
+  /** The late marks that earlier results are owed, which may include some that were exported. */
+  List<Row> marks(KafkaSettings kafka) {
+    if (!hasDamage) {
+      return List.of();
+    }
+    long sinceMs = previous.orElse(next).windowStart() - LONGEST_MARKING_MS;
+    long from = reader.offsetAt(partition, sinceMs).orElse(nextOffset);
+    return LostMarks.find(kafka, partition, from, reader.end(partition), nextOffset).stream()
+        .flatMap(
+            mark ->
+                flatteners
+                    .at(mark.endMs() - 1)
+                    .flatMap(own -> own.flatten(mark.toBytes(), Source.RESULT))
+                    .stream())
+        .toList();
   }
 
   /** Whether the later window is whole with those. */

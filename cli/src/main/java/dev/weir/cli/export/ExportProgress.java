@@ -20,7 +20,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -153,10 +152,8 @@ final class ExportProgress {
     return cutShort;
   }
 
-  /** The record for a row that was made from another. They must come in their sources' order. */
-  ProducerRecord<byte[], byte[]> rowFrom(
-      ConsumerRecord<byte[], byte[]> origin, SourcePosition after, Row row) {
-    var from = new TopicPartition(origin.topic(), origin.partition());
+  /** The record for a row that was made from a source. They must come in their sources' order. */
+  ProducerRecord<byte[], byte[]> rowFrom(TopicPartition from, SourcePosition after, Row row) {
     next.put(from, after);
     int partition = homeOf(from);
     Map<Long, SourcePosition> feeding = new HashMap<>();

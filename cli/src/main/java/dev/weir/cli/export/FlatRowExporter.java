@@ -2,6 +2,7 @@ package dev.weir.cli.export;
 
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
@@ -19,11 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,8 @@ public final class FlatRowExporter implements AutoCloseable {
   /** Reads corrections a second time. */
   private final TopicReader rereader;
 
+  private final DamagedRecounts recounts;
+
   /**
    * Fences any earlier exporter. The offsets of the {@code group} say what is done, where the rows
    * themselves do not.
@@ -86,6 +91,7 @@ public final class FlatRowExporter implements AutoCloseable {
     this.group = consumer.groupMetadata();
     reader = TopicReader.lasting(kafka, consumer);
     rereader = new TopicReader(kafka);
+    recounts = new DamagedRecounts(kafka, rereader, rows);
   }
 
   /** Copies until something fails, or the job's shards are raised. */
@@ -120,11 +126,14 @@ public final class FlatRowExporter implements AutoCloseable {
       if (fetched.isEmpty()) {
         reader.step(sink, POLL);
       }
-      if (!fetched.isEmpty()) {
-        // Reading corrections again could outlast a transaction.
-        List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
+      // Reading corrections again could outlast a transaction.
+      List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
+      if (fetched.isEmpty()) {
+        sources.forEach(source -> mendEnd(source, progress, made));
+      }
+      if (!fetched.isEmpty() || !made.isEmpty()) {
         while (!fetched.isEmpty() && made.size() < ROWS_PER_TRANSACTION) {
-          made.addAll(rowsOf(fetched.remove(), progress));
+          addRowsOf(fetched.remove(), progress, made);
         }
         writer.begin();
         made.forEach(row -> send(row, progress));
@@ -171,8 +180,38 @@ public final class FlatRowExporter implements AutoCloseable {
     return topic.equals(topics.recounts()) ? Source.RECOUNT : Source.CORRECTION;
   }
 
-  private List<ProducerRecord<byte[], byte[]>> rowsOf(
-      ConsumerRecord<byte[], byte[]> record, ExportProgress progress) {
+  /** No later recount may ever come to show that damage has torn the last. */
+  private void mendEnd(
+      TopicPartition partition,
+      ExportProgress progress,
+      List<ProducerRecord<byte[], byte[]>> made) {
+    Source source = sourceOf(partition.topic());
+    TornWindows windows = torn.get(partition);
+    if (source != Source.RESULT
+        && windows.position().followsLoss()
+        && reader.position(partition) >= rereader.end(partition)) {
+      SourcePosition before = windows.position().at(reader.position(partition));
+      List<Row> remade = lacking(() -> recounts.remake(partition, source, before.offset()), made);
+      windows.mended();
+      add(remade, partition, before, windows.position().at(before.offset()), progress, made);
+    }
+  }
+
+  private List<Row> lacking(Supplier<List<Row>> remade, List<ProducerRecord<byte[], byte[]>> made) {
+    try {
+      return new ExportedRows(rereader, into).lacking(remade.get(), made);
+    } catch (AuthorizationException | SetupException refused) {
+      LOG.warn(
+          "Damaged records are left out, since they cannot be made again: {}",
+          refused.getMessage());
+      return List.of();
+    }
+  }
+
+  private void addRowsOf(
+      ConsumerRecord<byte[], byte[]> record,
+      ExportProgress progress,
+      List<ProducerRecord<byte[], byte[]>> made) {
     Source source = sourceOf(record.topic());
     var partition = new TopicPartition(record.topic(), record.partition());
     TornWindows windows = torn.get(partition);
@@ -180,7 +219,7 @@ public final class FlatRowExporter implements AutoCloseable {
     SourcePosition before = windows.position().at(record.offset());
     List<Row> own = rows.rowsOf(record, source);
     if (own.isEmpty()) {
-      return List.of();
+      return;
     }
     Row last = own.get(own.size() - 1);
     List<Row> all = new ArrayList<>();
@@ -190,24 +229,35 @@ public final class FlatRowExporter implements AutoCloseable {
     } else {
       isTorn = windows.isEndedBy(record.value(), rows.of(record).orElseThrow().hasJsonRows());
     }
-    if (source == Source.RESULT
-        && last.endsWindow()
-        && before.rowsSinceLoss() != SourcePosition.NO_LOSS) {
-      var damaged = new DamagedResults(rereader, rows, record);
-      all.addAll(damaged.replay(kafka, topics));
-      isTorn &= !damaged.completesWindow();
-    } else if (source == Source.CORRECTION && last.endsWindow() && !isTorn) {
+    if (source == Source.CORRECTION && last.endsWindow() && !isTorn) {
       all.addAll(
           superseded.computeIfAbsent(partition, this::supersededIn).by(last, record.offset()));
     }
-    all.addAll(isTorn ? List.of() : own);
-    List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
-    for (Row row : all) {
-      made.add(
-          progress.rowFrom(
-              record, made.size() < all.size() - 1 ? before : windows.position(), row));
+    if (last.endsWindow() && before.followsLoss() && source == Source.RESULT) {
+      var damaged = new DamagedResults(rereader, rows, record);
+      all.addAll(damaged.replay(kafka, topics));
+      all.addAll(lacking(() -> damaged.marks(kafka), made));
+      isTorn &= !damaged.completesWindow();
+    } else if (last.endsWindow() && before.followsLoss()) {
+      all.addAll(lacking(() -> recounts.remake(partition, source, record.offset()), made));
     }
-    return made;
+    if (!isTorn && all.stream().noneMatch(row -> row.key().equals(last.key()))) {
+      all.addAll(own);
+    }
+    add(all, partition, before, windows.position(), progress, made);
+  }
+
+  /** Only the last of some rows says that the export has got past what they came from. */
+  private static void add(
+      List<Row> all,
+      TopicPartition source,
+      SourcePosition before,
+      SourcePosition after,
+      ExportProgress progress,
+      List<ProducerRecord<byte[], byte[]>> made) {
+    for (int row = 0; row < all.size(); row++) {
+      made.add(progress.rowFrom(source, row < all.size() - 1 ? before : after, all.get(row)));
+    }
   }
 
   private SupersededRows supersededIn(TopicPartition partition) {

@@ -46,6 +46,14 @@ public final class FlattenersByJobVersion {
     return of(history().at(timeMs).jobVersion());
   }
 
+  String query() {
+    return query;
+  }
+
+  JobHistory freshHistory() {
+    return history.refresh();
+  }
+
   JobHistory history() {
     return history.get();
   }

@@ -60,6 +60,19 @@ public final class ResultFlattener {
       return key.startsWith(end.key.substring(0, end.key.length() - WINDOW.length()));
     }
 
+    /** A later correction of a window has the same keys as the one that it replaces. */
+    boolean isOfCorrection() {
+      return key.contains("-" + nameOf(Source.CORRECTION) + "-");
+    }
+
+    /** The row that withdraws this one. */
+    Row superseded() {
+      JsonNode copy = value.deepCopy();
+      ((ObjectNode) (copy.has(SOURCE) ? copy : copy.get("payload")))
+          .put(SOURCE, nameOf(Source.SUPERSEDED));
+      return new Row(key, copy);
+    }
+
     /** Jackson's own bytes would have twelve for an emoji, and so outgrow a topic's limit. */
     public byte[] valueBytes() {
       return value.toString().getBytes(UTF_8);

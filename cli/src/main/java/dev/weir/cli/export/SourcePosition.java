@@ -72,6 +72,10 @@ record SourcePosition(long offset, int rowsSinceLoss) {
     return new OffsetAndMetadata(offset, lastRow < 0 ? loss : loss + "@" + lastRow);
   }
 
+  boolean followsLoss() {
+    return rowsSinceLoss != NO_LOSS;
+  }
+
   SourcePosition at(long other) {
     return new SourcePosition(other, rowsSinceLoss);
   }

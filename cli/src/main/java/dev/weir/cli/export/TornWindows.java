@@ -36,6 +36,11 @@ final class TornWindows {
     }
   }
 
+  /** Takes note that all which was lost so far has been seen to. */
+  void mended() {
+    rowsSinceLoss = SourcePosition.NO_LOSS;
+  }
+
   void lost() {
     rowsSinceLoss = 0;
   }

@@ -117,10 +117,8 @@ class ExportProgressTest {
   /** Writes a row for each offset that is reached, and commits. */
   private void export(ExportProgress progress, TopicPartition source, long... reached) {
     for (long offset : reached) {
-      var origin =
-          new ConsumerRecord<>(source.topic(), source.partition(), 0, new byte[0], new byte[0]);
       var made =
-          progress.rowFrom(origin, SourcePosition.START.at(offset), new Row("", NullNode.instance));
+          progress.rowFrom(source, SourcePosition.START.at(offset), new Row("", NullNode.instance));
       int partition = made.partition();
       var row = new ConsumerRecord<>("rows", partition, end(partition), made.key(), made.value());
       made.headers().forEach(row.headers()::add);

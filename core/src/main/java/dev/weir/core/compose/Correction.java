@@ -4,12 +4,14 @@ import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Stragglers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Composes again those windows of one query that have taken a pane without its {@link Stragglers}.
@@ -70,7 +72,7 @@ public final class Correction {
     ComposedQuery composition = columns.composition;
     WindowSpec windows = composition.windows();
     long slideMs = windows.slideMs();
-    if (slideMs < windows.sizeMs() || columns.query.isSelective()) {
+    if (!isMadeFor(columns.query)) {
       return Optional.empty();
     }
     long firstEndMs =
@@ -83,14 +85,56 @@ public final class Correction {
     if (endMs == firstEndMs) {
       return Optional.empty();
     }
+    return Optional.of(
+        of(versions, version, columns, shards, scope, mostBytes, firstEndMs, endMs - slideMs));
+  }
+
+  /** Whether stragglers call for corrections of a composed query. */
+  public static boolean isMadeFor(Query query) {
+    WindowSpec windows = query.composition().orElseThrow().windows();
+    return windows.slideMs() >= windows.sizeMs() && !query.isSelective();
+  }
+
+  /** For one window of any composed query, whether or not it has stragglers. */
+  public static Correction ofWindow(
+      JobVersions versions, Version version, String query, long endMs, int shards, long mostBytes) {
+    CompiledJob compiled = version.compiled();
+    var output =
+        compiled.outputs().stream()
+            .filter(each -> each.query().name().equals(query))
+            .findAny()
+            .orElseThrow();
+    var none = new Scope(endMs, endMs, new TreeMap<>());
+    return of(
+        versions,
+        version,
+        new PaneColumns(compiled, output),
+        shards,
+        none,
+        mostBytes,
+        endMs,
+        endMs);
+  }
+
+  private static Correction of(
+      JobVersions versions,
+      Version version,
+      PaneColumns columns,
+      int shards,
+      Scope scope,
+      long mostBytes,
+      long firstEndMs,
+      long lastEndMs) {
+    ComposedQuery composition = columns.composition;
+    long slideMs = composition.windows().slideMs();
     long sinceMs = columns.job.windowOf(composition.openMs(firstEndMs));
     // A query's first window counts late events in another way, so it starts a window early, unless
     // that one was an earlier version's.
     long closedToMs = new Handover(versions, version, columns.query.name()).lastEndMs();
     long startedMs = Math.max(closedToMs, firstEndMs - 2 * slideMs);
     var query = new QueryComposer(columns, shards, mostBytes, sinceMs, startedMs).after(closedToMs);
-    long untilMs = composition.closeMs(endMs - slideMs);
-    return Optional.of(new Correction(version, query, scope, firstEndMs, untilMs));
+    long untilMs = composition.closeMs(lastEndMs);
+    return new Correction(version, query, scope, firstEndMs, untilMs);
   }
 
   public Version version() {

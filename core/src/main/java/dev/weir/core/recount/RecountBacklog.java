@@ -172,7 +172,7 @@ public final class RecountBacklog {
     return settled.has(windowMs);
   }
 
-  private static boolean isWanted(Need need, Job.Recounts setting) {
+  public static boolean isWanted(Need need, Job.Recounts setting) {
     return switch (setting) {
       case ALL -> need != Need.NONE;
       case DEGRADED -> need == Need.OPEN || need == Need.DEGRADED;

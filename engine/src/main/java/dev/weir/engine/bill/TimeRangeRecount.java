@@ -17,12 +17,9 @@ import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.HeapShare;
-import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
@@ -211,18 +208,7 @@ public final class TimeRangeRecount {
       try {
         awaitEnd(clock);
         ForgottenTransactions.end(kafka, admin, history);
-        var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
-        IntStream.range(1, job.sources().count()).forEach(s -> settings.ofSource(s, history));
-        settings.look();
-        var setup =
-            new InputSourceContext(
-                kafka,
-                new JobHistoryFollower(kafka, new TopicNames(job.namespace()), history),
-                clock,
-                settings,
-                "recount",
-                HeapShare.CUTS.of(Runtime.getRuntime().maxMemory()),
-                new CompletableFuture<>());
+        var setup = InputSourceContext.ofCommand(kafka, admin, history, manifest, clock);
         try (InputSource source = SourcesInput.open(setup, sources())) {
           return work.apply(new Opened(admin, reader, source, clock));
         }

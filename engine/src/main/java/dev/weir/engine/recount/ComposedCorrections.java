@@ -45,7 +45,7 @@ final class ComposedCorrections {
     this.backlog = backlog;
     versions = new CompiledJobVersions(context.history());
     heapBytes = context.heapFor(HeapShare.RECOUNT);
-    panes = new LeadInReader(context, throttle, heapBytes / 4);
+    panes = new LeadInReader(PastInput.of(context, throttle), heapBytes / 4);
   }
 
   /** Whether it has a pane to read. Open windows come first, and may show more stragglers. */

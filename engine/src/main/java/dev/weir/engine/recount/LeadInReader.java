@@ -7,7 +7,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.query.table.FollowedTable;
 import java.util.List;
@@ -31,8 +30,8 @@ public final class LeadInReader {
 
   private record Wanted(long versionMs, String query, long untilMs, boolean isGone) {}
 
-  private final NodeContext context;
-  private final RecountCpuThrottle throttle;
+  private final PastInput context;
+
   private final JobVersions versions;
   private final long mostBytes;
 
@@ -41,10 +40,9 @@ public final class LeadInReader {
   private long panesAtATime = 1;
 
   /** It holds so many bytes of partials, and as many again of their sums. */
-  LeadInReader(NodeContext context, RecountCpuThrottle throttle, long mostBytes) {
+  LeadInReader(PastInput context, long mostBytes) {
     this.mostBytes = mostBytes;
     this.context = context;
-    this.throttle = throttle;
     versions = new CompiledJobVersions(context.history());
   }
 
@@ -121,15 +119,7 @@ public final class LeadInReader {
     var handover = new Handover(versions, versions.at(wanted.versionMs()), wanted.query());
     var read =
         new LeadInRecount(
-            context,
-            throttle,
-            job,
-            wanted.query(),
-            handover,
-            paneMs,
-            toMs,
-            mostBytes,
-            wanted.isGone());
+            context, job, wanted.query(), handover, paneMs, toMs, mostBytes, wanted.isGone());
     if (!read.run(wanted.versionMs())) {
       return Optional.empty();
     } else if (read.hasObstacle() && toMs > paneMs + lengthMs) {

@@ -11,6 +11,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountResultBuilder;
@@ -19,8 +20,6 @@ import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.NodeContext;
-import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.scan.RangeScan;
 import dev.weir.engine.scan.RangeScanner;
@@ -46,8 +45,8 @@ final class LeadInRecount {
   private static final long PATIENCE_MS = 10_000;
   private static final int BYTES_PER_PARTIAL = 300;
 
-  private final NodeContext context;
-  private final RecountCpuThrottle throttle;
+  private final PastInput context;
+
   private final JobHistory history;
   private final Job job;
   private final Query query;
@@ -80,8 +79,7 @@ final class LeadInRecount {
 
   /** For the panes that start in [fromMs, toMs). */
   LeadInRecount(
-      NodeContext context,
-      RecountCpuThrottle throttle,
+      PastInput context,
       Job job,
       String query,
       Handover handover,
@@ -91,7 +89,6 @@ final class LeadInRecount {
       boolean notesStragglers) {
     this.notesStragglers = notesStragglers;
     this.context = context;
-    this.throttle = throttle;
     this.job = job;
     this.handover = handover;
     this.query = job.query(query);
@@ -149,18 +146,22 @@ final class LeadInRecount {
     return obstacle
         .map(why -> List.of(PaneResult.unrecountable(paneMs, 0, why)))
         .orElseGet(
-            () -> IntStream.range(0, job.shards()).mapToObj(shard -> pane(paneMs, shard)).toList());
+            () ->
+                IntStream.range(0, job.shards())
+                    .mapToObj(shard -> PaneResult.ofRecount(result(paneMs, shard)))
+                    .toList());
   }
 
-  private PaneResult pane(long paneMs, int shard) {
+  /** One shard's result, with the answers to plain queries too. */
+  Result result(long paneMs, int shard) {
     List<Partial> own =
         partials.getOrDefault(paneMs, List.of()).stream().map(ofSpan -> ofSpan.get(shard)).toList();
     long stragglersBefore = stragglers.getOrDefault(paneMs, 0L);
     var edges = context.source().edgesOfRecount(paneMs, paneMs + job.windowLengthMs());
-    return PaneResult.ofRecount(
-        RecountResultBuilder.result(compiled, paneMs, shard, own, MergerReplicas.roomIn(mostBytes))
-            .withEdges(edges)
-            .withStragglers(new Stragglers(stragglersBefore, 0)));
+    return RecountResultBuilder.result(
+            compiled, paneMs, shard, own, MergerReplicas.roomIn(mostBytes))
+        .withEdges(edges)
+        .withStragglers(new Stragglers(stragglersBefore, 0));
   }
 
   /** Reads those of a version's own panes that overlap these. */
@@ -178,7 +179,7 @@ final class LeadInRecount {
     boolean lacksCuts =
         version.arrival() != null
             && !query.isInEventTime()
-            && !query.composition().orElseThrow().windows().fitsPanesOf(lengthMs);
+            && query.composition().filter(how -> !how.windows().fitsPanesOf(lengthMs)).isPresent();
     if (lacksCuts
         || job.readsMoreThan(own, query)
         || !LongStream.iterate(firstMs, ms -> ms < endMs, ms -> ms + lengthMs)
@@ -266,13 +267,7 @@ final class LeadInRecount {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptException("The node is stopping");
     }
-    long waitMs = throttle.waitForOwedMs(); // Until it is read, the first windows are open.
-    if (waitMs > 0) {
-      WorkerThread.rest(waitMs);
-    } else {
-      throttle.run(input::step);
-      WorkerThread.noteProgress(); // A busy pane takes one thread minutes.
-    }
+    context.pace().accept(input::step);
   }
 
   private void keep(long paneMs, List<Partial> ofSpan) {

@@ -4,7 +4,10 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
+import dev.weir.kafka.BlockHeader;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -63,6 +66,13 @@ public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
   /** Whether it ends its shard's result, being of the last query. */
   boolean isLast() {
     return window.query().equals(job.queries().get(job.queries().size() - 1).name());
+  }
+
+  /** Whether a record is a row, or a block with one, that is not exact. */
+  static boolean hasEstimates(ConsumerRecord<byte[], byte[]> record, ResultRecordReader rows) {
+    return BlockHeader.blockIn(record.headers())
+        .map(ResultBlock::hasEstimates)
+        .orElseGet(() -> rows.isEstimatedRow(record.value()));
   }
 
   Need need(boolean hasEstimatedRows) {

@@ -17,7 +17,6 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.merge.ResultParts;
@@ -27,7 +26,6 @@ import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
-import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
@@ -286,10 +284,7 @@ final class RecountPublisher implements AutoCloseable {
         PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
       hasEstimatedRows[shard] =
-          hasEstimatedRows[shard]
-              || BlockHeader.blockIn(record.headers())
-                  .map(ResultBlock::hasEstimates)
-                  .orElseGet(() -> rows.isEstimatedRow(record.value()));
+          hasEstimatedRows[shard] || PublishedWindowSummary.hasEstimates(record, rows);
       return;
     }
     needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));

@@ -44,7 +44,8 @@ public final class RecountThreads implements AutoCloseable {
 
   /** Recounts panes from before a version of the job, in the CPU that these threads share. */
   public LeadInReader newLeadInReader() {
-    return new LeadInReader(context, throttle, context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2);
+    return new LeadInReader(
+        PastInput.of(context, throttle), context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2);
   }
 
   public WrittenPaneRecounts newWrittenPaneRecounts() {

@@ -1,5 +1,9 @@
 package dev.weir.lab.e2e;
 
+import static dev.weir.lab.e2e.LogDamage.damage;
+import static dev.weir.lab.e2e.LogDamage.damageBatches;
+import static dev.weir.lab.e2e.LogDamage.invertByte;
+import static dev.weir.lab.e2e.LogDamage.logOf;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,23 +27,16 @@ import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
-import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,28 +102,6 @@ class DamagedBatchIT {
         assertThatThrownBy(() -> reader.readAll(TOPICS.job(), sink))
             .hasMessageContaining("a replica that may have it does not answer");
       }
-    }
-  }
-
-  @Test
-  void resultsThatNoReplicaHasAreReplayedForTheExport() throws Exception {
-    String text = JobFile.defaultText();
-    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
-        Site site = new Site(folder, "30s", text, kafka.settings());
-        var producer = Impressions.producer(Map.of("bootstrap.servers", kafka.bootstrap()))) {
-      site.createInput(1, "LogAppendTime");
-      site.startNode("--roles", "reader,merger");
-      site.awaitWindows(windows -> !windows.isEmpty());
-      new Impressions(site.input()).send(producer, 500, 1);
-      long untilMs = System.currentTimeMillis() + Site.WINDOW_MS;
-      site.awaitWindowsPast(untilMs + Site.WINDOW_MS);
-      List<JsonNode> whole = exportedBefore(site, "whole", untilMs);
-
-      damageLargestBatch(kafka, site.topics().results());
-
-      assertThat(whole).anyMatch(row -> row.get("kind").asText().equals("row"));
-      assertThat(exportedBefore(site, "mended", untilMs))
-          .containsExactlyInAnyOrderElementsOf(whole);
     }
   }
 
@@ -202,65 +177,6 @@ class DamagedBatchIT {
         .toList();
   }
 
-  private static Path logOf(LocalKafka kafka, int broker, String topic) {
-    return kafka.broker(broker).dataDir().resolve(topic + "-0/" + "0".repeat(20) + ".log");
-  }
-
-  private static void damageBatches(Path log, Predicate<RecordBatch> isChosen) throws IOException {
-    try (var file = new RandomAccessFile(log.toFile(), "rw")) {
-      long end = 0;
-      for (RecordBatch batch : batchesOf(log)) {
-        end += batch.sizeInBytes();
-        if (isChosen.test(batch)) {
-          invertByte(file, end - 1);
-        }
-      }
-    }
-  }
-
-  private static List<RecordBatch> batchesOf(Path log) throws IOException {
-    List<RecordBatch> batches = new ArrayList<>();
-    MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log)))
-        .batches()
-        .forEach(batches::add);
-    return batches;
-  }
-
-  private static List<JsonNode> exportedBefore(Site site, String into, long untilMs) {
-    List<JsonNode> rows = new ArrayList<>();
-    try (var export =
-        site.start("export", "--namespace", site.topics().namespace(), "--into", into)) {
-      await().atMost(Site.PATIENCE).until(() -> export.output().contains("Exporting to"));
-      try (var feed =
-          new CommittedRecordReader<>(
-              site.kafka(), into, 0, (value, stamp) -> JsonRecords.parse(value, JsonNode.class))) {
-        await()
-            .atMost(Site.PATIENCE)
-            .pollInSameThread()
-            .until(
-                () ->
-                    rows.addAll(feed.poll())
-                        && rows.removeIf(row -> row.get("window_start").asLong() >= untilMs));
-      }
-    }
-    return rows;
-  }
-
-  private static void damageLargestBatch(LocalKafka kafka, String topic) throws IOException {
-    Path log = logOf(kafka, 0, topic);
-    long offset =
-        Collections.max(batchesOf(log), Comparator.comparing(RecordBatch::sizeInBytes))
-            .baseOffset();
-    damageBatches(log, batch -> batch.baseOffset() == offset);
-  }
-
-  private static void invertByte(RandomAccessFile file, long at) throws IOException {
-    file.seek(at);
-    int sound = file.read();
-    file.seek(at);
-    file.write(~sound);
-  }
-
   private static void write(KafkaSettings kafka) {
     try (var producer = kafka.producer(Map.of("acks", "all", "linger.ms", 0))) {
       KafkaFutures.await(producer.send(JOB.toRecord(JOB.job())));
@@ -277,22 +193,6 @@ class DamagedBatchIT {
           KafkaFutures.await(
               producer.send(new ProducerRecord<>(TOPICS.results(), record.getBytes(UTF_8))));
         }
-      }
-    }
-  }
-
-  private static void damage(LocalKafka kafka, String topic, String text, int... brokers)
-      throws IOException {
-    for (int broker : brokers) {
-      Path log = logOf(kafka, broker, topic);
-      int at =
-          await()
-              .atMost(Site.PATIENCE)
-              .ignoreExceptions()
-              .until(() -> Files.readString(log, ISO_8859_1).indexOf(text), found -> found >= 0);
-      try (var file = new RandomAccessFile(log.toFile(), "rw")) {
-        file.seek(at);
-        file.write('?');
       }
     }
   }
