@@ -13,4 +13,4 @@ Seen in an independent check of a record of clients' requests.
 **Cost.** A change fences the publishers twice, and writes one more claim to each ledger. Since that takes longer, each further attempt has 4 s more for its transaction, up to 16 s.
 If the command dies in such an attempt, results wait for that long.
 
-**Test.** `SlowChangerIT` shows the first cause. The second was found by reading, and the third in stack traces from `lab/promises/check split-arrival`. Neither has a test of its own.
+**Test.** `SlowChangerIT` shows the first cause. The second was found by reading, and the third in stack traces from `lab/promises/check split-arrival`. Their tests are `JobChangerTest.rivalsSpread…` and `DeposedCoordinatorTest`.

@@ -10,6 +10,6 @@ Found by reading.
 
 **Cost.** The export then reads the input and the decisions, and waits for that. Without those rights, or once either has expired, it warns and leaves the rows out as before.
 
-**What is left.** Recounts, corrections and late marks are not replayed. If one is damaged on every replica, the export keeps the window's result and its bounds.
+[Recounts, corrections and late marks](bug-export-of-damaged-recounts.md) are made again in other ways.
 
-**Test.** `DamagedBatchIT.resultsThatNoReplicaHas…`.
+**Test.** `ExportOfDamageIT.resultsThatNoReplicaHas…`.

@@ -10,4 +10,4 @@ Found by an independent trial of splits.
 
 **Cost.** A transaction of 10,000 rows must cross the link in 30 s, where it had 60 s.
 
-**Test.** It has none in the suite.
+**Test.** `DeposedCoordinatorTest`.

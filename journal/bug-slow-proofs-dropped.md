@@ -7,7 +7,7 @@ Found by an independent trial of slow links. The quorum had caused it.
 **Cause.** A round of questions that took over a second was followed by another, and its own verdict was dropped. Each caller also had rounds of its own, so the queues grew with the delay.
 
 **Fix.** A slow round's verdict counts. Callers share any round that began after they asked, and beyond two on a subject each further round waits longer (`SharedRounds`).
-That alone left the trial failing. A connection now also carries 100 requests at once, not ten, and in one run every result came within 8 s. No test in the suite covers that limit.
+That alone left the trial failing. A connection now also carries 100 requests at once, not ten, and in one run every result came within 8 s. `BrokerClientTest.theQuestionsOfManyProofs…` covers that limit.
 
 **Cost.** A caller who finds two earlier rounds under way waits for one to end.
 

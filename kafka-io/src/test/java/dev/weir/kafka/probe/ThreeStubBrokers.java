@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -27,6 +29,8 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -44,6 +48,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -54,8 +60,8 @@ import org.junit.jupiter.api.Timeout;
 
 /** Three brokers, each with its own belief. Clients start from the first leader. */
 @Timeout(120)
-abstract class ThreeStubBrokers {
-  static final String TOPIC = "owners";
+public abstract class ThreeStubBrokers {
+  protected static final String TOPIC = "owners";
   static final Duration LONG = Duration.ofMinutes(1);
 
   record Belief(Errors error, int partitions, int leader, int epoch, List<Integer> inSync) {
@@ -74,7 +80,7 @@ abstract class ThreeStubBrokers {
 
   final List<Broker> brokers = new CopyOnWriteArrayList<>();
   final CompletableFuture<Void> testEnded = new CompletableFuture<>();
-  KafkaSettings kafka;
+  protected KafkaSettings kafka;
 
   /** The controllers. At first the three brokers are those too. */
   volatile List<Integer> voters = List.of(0, 1, 2);
@@ -107,6 +113,12 @@ abstract class ThreeStubBrokers {
       other.watermark = 12;
       other.belief = SECOND;
     }
+  }
+
+  /** It goes on naming itself as every coordinator, but can record nothing. */
+  protected void othersDropTheFirstLeader() {
+    othersElectASuccessor();
+    brokers.subList(1, 3).forEach(other -> other.dropped = Set.of(0));
   }
 
   final class Broker {
@@ -149,6 +161,17 @@ abstract class ThreeStubBrokers {
         named.setNodeId(leader.id()).setHost(leader.host()).setPort(leader.port());
         return new FindCoordinatorResponseData().setCoordinators(List.of(named));
       }
+      if (request instanceof InitProducerIdRequestData) {
+        return new InitProducerIdResponseData().setProducerId(1).setErrorCode(coordinatorError());
+      }
+      if (request instanceof AddOffsetsToTxnRequestData) {
+        return new AddOffsetsToTxnResponseData().setErrorCode(coordinatorError());
+      }
+      if (request instanceof TxnOffsetCommitRequestData) {
+        var topic = new TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic().setName(TOPIC);
+        topic.partitions().add(new TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition());
+        return new TxnOffsetCommitResponseData().setTopics(List.of(topic.setTopicId(topicId)));
+      }
       if (request instanceof DescribeQuorumRequestData) {
         return controllers();
       }
@@ -171,6 +194,11 @@ abstract class ThreeStubBrokers {
       return request instanceof OffsetForLeaderEpochRequestData asked
           ? logEnds(asked)
           : describe((MetadataRequestData) request);
+    }
+
+    private short coordinatorError() {
+      boolean isDropped = brokers.stream().anyMatch(other -> other.dropped.contains(node.id()));
+      return (isDropped ? Errors.REQUEST_TIMED_OUT : Errors.NONE).code();
     }
 
     private ApiMessage controllers() {

@@ -1,10 +1,5 @@
 package dev.weir.lab.e2e;
 
-import dev.weir.cli.watch.RawResultRecord;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.weir.kafka.follow.RecordSink;
-import dev.weir.core.recount.StragglerNotice;
-import dev.weir.kafka.follow.TopicReader;
 import static dev.weir.lab.e2e.LogDamage.damage;
 import static dev.weir.lab.e2e.LogDamage.damageBatches;
 import static dev.weir.lab.e2e.LogDamage.damageLargestBatch;
@@ -17,16 +12,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.result.LateMark;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
@@ -39,9 +39,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An export makes again what no replica has. */
 class ExportOfDamageIT {
-  private static final String EMPTY_WINDOW = "{\"kind\":\"window\",\"query\":\"pacing\",\"window_start\":%d,\"window_end\":%d,\"shard\":0,\"rows\":0}";
+  private static final String EMPTY_WINDOW =
+      "{\"kind\":\"window\",\"query\":\"pacing\",\"window_start\":%d,\"window_end\":%d,\"shard\":0,\"rows\":0}";
 
-@TempDir private Path folder;
+  @TempDir private Path folder;
 
   @Test
   void resultsThatNoReplicaHasAreReplayedForTheExport() throws Exception {
@@ -90,31 +91,54 @@ class ExportOfDamageIT {
           .atMost(Site.PATIENCE)
           .until(() -> Impressions.total(site.results(recounts), "spend") == events.spend());
       node.kill();
-haveAWindowCorrected(site);
+      haveAWindowCorrected(site);
       String corrections = site.topics().corrections();
       int count = site.results(recounts).size() + site.results(corrections).size();
       List<JsonNode> whole = exportedRecounts(site, "whole", count);
 
-      for (String topic : List.of(recounts, corrections)) { damageLargestBatch(kafka, topic); }
+      for (String topic : List.of(recounts, corrections)) {
+        damageLargestBatch(kafka, topic);
+      }
       assertThat(exportedRecounts(site, "torn", count)).containsExactlyInAnyOrderElementsOf(whole);
 
       for (String topic : List.of(recounts, corrections)) {
-      damageBatches(logOf(kafka, 0, topic), batch -> batch.isValid() && !batch.isControlBatch()); }
+        damageBatches(logOf(kafka, 0, topic), batch -> batch.isValid() && !batch.isControlBatch());
+      }
       assertThat(exportedRecounts(site, "lost", count)).containsExactlyInAnyOrderElementsOf(whole);
     }
   }
 
   private static void haveAWindowCorrected(Site site) throws Exception {
-    long endMs = site.results(site.topics().recounts()).stream().filter(RawResultRecord::isRow).findFirst().orElseThrow().windowEnd();
+    long endMs =
+        site.results(site.topics().recounts()).stream()
+            .filter(RawResultRecord::isRow)
+            .findFirst()
+            .orElseThrow()
+            .windowEnd();
     byte[] notice = new StragglerNotice(endMs, 0).withLateSchema().toBytes();
     try (var producer = site.kafka().producer(Map.of())) {
-      producer.send(new ProducerRecord<>(site.topics().inputEnds(), TopicNames.INPUT_LOSSES, notice, notice)).get();
+      producer
+          .send(
+              new ProducerRecord<>(
+                  site.topics().inputEnds(), TopicNames.INPUT_LOSSES, notice, notice))
+          .get();
     }
     ChildProcess node = site.startNode("--roles", "reader,merger");
     var isDone = new AtomicBoolean();
-    var sink = RecordSink.of(record -> StragglerNotice.parse(record.value()).ifPresent(now -> isDone.set(now.isAnswered() && now.isCorrected())));
+    var sink =
+        RecordSink.of(
+            record ->
+                StragglerNotice.parse(record.value())
+                    .ifPresent(now -> isDone.set(now.isAnswered() && now.isCorrected())));
     try (var reader = new TopicReader(site.kafka())) {
-      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> { reader.readAll(site.topics().inputEnds(), sink); return isDone.get(); });
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInSameThread()
+          .until(
+              () -> {
+                reader.readAll(site.topics().inputEnds(), sink);
+                return isDone.get();
+              });
     }
     node.kill();
   }
@@ -154,9 +178,15 @@ haveAWindowCorrected(site);
     }
   }
 
-private static List<JsonNode> exportedRecounts(Site site, String into, int count) {
-return exportUntil(site, into, rows -> { rows.removeIf(row -> row.get("source").asText().equals("result")); return rows.size() >= count; });
-}
+  private static List<JsonNode> exportedRecounts(Site site, String into, int count) {
+    return exportUntil(
+        site,
+        into,
+        rows -> {
+          rows.removeIf(row -> row.get("source").asText().equals("result"));
+          return rows.size() >= count;
+        });
+  }
 
   private static List<JsonNode> exportedBefore(Site site, String into, long untilMs) {
     return exportUntil(
