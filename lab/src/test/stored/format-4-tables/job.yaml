@@ -10,6 +10,9 @@ tables:
   drafts:
     topic: drafts
     columns: {id: {type: text, optional: true}, owner: {type: text}}
+  spares:
+    topic: spares
+    columns: {id: {type: text, optional: true}, owner: {type: text}}
 queries:
   misjoined:
     deadline: 4s
@@ -20,4 +23,9 @@ queries:
     deadline: 4s
     sql: >
       SELECT owner, SUM(cost_micros) AS spend FROM events JOIN owners ON campaign_id = owners.id
+      GROUP BY TUMBLE(INTERVAL '5' SECOND), owner
+  unharmed:
+    deadline: 4s
+    sql: >
+      SELECT owner, SUM(cost_micros) AS spend FROM events JOIN spares ON campaign_id = spares.id
       GROUP BY TUMBLE(INTERVAL '5' SECOND), owner

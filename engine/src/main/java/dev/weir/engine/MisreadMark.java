@@ -4,6 +4,7 @@ import dev.weir.core.job.Misreading;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -13,8 +14,24 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * evidence.
  *
  * @param misread the name of a {@link Misreading}
+ * @param harmless whether the input has shown that no event met the misreading. Such a mark answers
+ *     the one that is otherwise the same
  */
-public record MisreadMark(String misread, int ofVersion, String query, long fromMs, long toMs) {
+public record MisreadMark(
+    String misread, int ofVersion, String query, long fromMs, long toMs, boolean harmless) {
+
+  public MisreadMark(String misread, int ofVersion, String query, long fromMs, long toMs) {
+    this(misread, ofVersion, query, fromMs, toMs, false);
+  }
+
+  public MisreadMark asHarmless() {
+    return new MisreadMark(misread, ofVersion, query, fromMs, toMs, true);
+  }
+
+  /** Whether it holds against results, given all of a job's marks. */
+  public boolean standsAmong(Set<MisreadMark> all) {
+    return !all.contains(asHarmless());
+  }
 
   /** Empty unless it is a mark whose cause this build knows. */
   static Optional<MisreadMark> parse(byte[] json) {

@@ -73,12 +73,10 @@ public final class Misreadings {
             encoding.schema().filter(text -> text.contains("StringValue")).isPresent())) {
       found.add(Misreading.EMPTY_WRAPPER);
     }
-    if (new Validity(job)
+    new Validity(job)
         .fieldsReadBy(query)
         .flatMap(field -> field.computation().stream())
-        .anyMatch(each -> each.formula().testsFailure())) {
-      found.add(Misreading.TESTED_FAILURE);
-    }
+        .forEach(each -> found.addAll(each.formula().misreadings()));
     return found;
   }
 

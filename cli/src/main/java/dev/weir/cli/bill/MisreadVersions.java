@@ -37,6 +37,9 @@ public final class MisreadVersions {
         new TreeSet<>(history.outline(version).misreadings().getOrDefault(query, Set.of()));
     history.marksOf(version.jobVersion(), query).stream()
         .filter(mark -> mark.overlaps(fromMs, toMs))
+        // Nobody has looked at the events from before the job.
+        .filter(
+            mark -> mark.standsAmong(history.marks()) || fromMs < history.first().firstWindowMs())
         .forEach(mark -> causes.add(mark.cause()));
     return causes;
   }

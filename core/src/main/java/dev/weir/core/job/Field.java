@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * A value that a job reads from each event. Everywhere else a field is its index in {@link
@@ -139,8 +140,8 @@ public record Field(
         reading);
   }
 
-  Field withoutRows() {
-    return computation.map(how -> computedBy(how.withoutRows())).orElse(this);
+  Field withFormula(UnaryOperator<FieldFormula> change) {
+    return computation.map(how -> computedBy(how.withFormula(change))).orElse(this);
   }
 
   /** Those of the values that stand for null which would otherwise be legal, in order. */

@@ -3,6 +3,7 @@ package dev.weir.core.job;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * How a field gets its value when no member of the event holds it.
@@ -40,7 +41,7 @@ public record FieldComputation(
     return one.equals(Condition.NEVER) ? other : new Condition.Any(List.of(one, other));
   }
 
-  FieldComputation withoutRows() {
-    return new FieldComputation(formula.withoutRows(), needed, neededByQuery);
+  FieldComputation withFormula(UnaryOperator<FieldFormula> change) {
+    return new FieldComputation(change.apply(formula), needed, neededByQuery);
   }
 }

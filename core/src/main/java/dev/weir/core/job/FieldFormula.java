@@ -3,6 +3,7 @@ package dev.weir.core.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
@@ -60,9 +61,9 @@ public interface FieldFormula {
     return this;
   }
 
-  /** Whether it asks if something is null that can only have a value or fail. */
-  default boolean testsFailure() {
-    return false;
+  /** What in it builds before format 5 computed wrongly. */
+  default Set<Misreading> misreadings() {
+    return Set.of();
   }
 
   /** Whether it finds an event's row in a table that follows a topic. That row may be unknown. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -137,8 +138,15 @@ public record Job(
 
   /** The same without its lookup tables' rows. It describes results, but cannot decode events. */
   public Job outline() {
+    return withFormulas(FieldFormula::withoutRows);
+  }
+
+  public Job withFormulas(UnaryOperator<FieldFormula> change) {
     return with(
-        fields.stream().map(Field::withoutRows).toList(), queries, labelsPerStratum, shards);
+        fields.stream().map(field -> field.withFormula(change)).toList(),
+        queries,
+        labelsPerStratum,
+        shards);
   }
 
   private Job with(List<Field> otherFields, List<Query> otherQueries, int labels, int otherShards) {

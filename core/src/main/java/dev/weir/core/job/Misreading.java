@@ -12,6 +12,7 @@ public enum Misreading {
   NULL_NUMBER("a null_if whose number is also a legal value", false),
   EMPTY_WRAPPER("an optional Protobuf StringValue", false),
   TESTED_FAILURE("IS NULL of an expression that may fail", false),
+  SPLIT_CHARACTER("a REGEXP_REPLACE that may split an emoji", false),
   WRONG_ROW("the rows of a followed table", false),
   QUOTIENT("a quotient that is rounded in each event", true),
   WHOLE_QUOTIENT("a quotient of whole constants beside an aggregate", true),

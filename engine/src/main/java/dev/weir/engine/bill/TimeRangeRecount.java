@@ -46,6 +46,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -129,6 +130,9 @@ public final class TimeRangeRecount {
   private Job readingJob;
   private long paneMs;
 
+  /** Null unless it keeps no totals. It is then asked after each batch whether to stop. */
+  private BooleanSupplier hasEnough;
+
   /** For each window that has a result and no decision, the events that are yet to be found. */
   private final Map<Long, Long> unfound = new ConcurrentHashMap<>();
 
@@ -191,6 +195,18 @@ public final class TimeRangeRecount {
       countLate(input.admin, readTo, totals);
     }
     return totals;
+  }
+
+  /**
+   * Only puts the events through the decoders of a job that has the query, until told to stop. It
+   * takes one thread and little heap.
+   *
+   * @throws Refusal if it cannot be sure that those were all
+   */
+  public void decodeBy(Job reading, BooleanSupplier until) {
+    readingJob = reading;
+    hasEnough = until;
+    withInput(input -> addUp(input.reader, input.source, input.clock));
   }
 
   /** What the cuts say of one of a bill's edges. It reads no event. */
@@ -367,12 +383,12 @@ public final class TimeRangeRecount {
             toMs,
             known.input().partitions(),
             System::nanoTime,
-            System.err::println);
+            hasEnough == null ? System.err::println : line -> {});
     List<Adder> adders =
         scan.runInParallel(
-            MOST_THREADS,
+            hasEnough == null ? MOST_THREADS : 1,
             () -> new RangeScanner(source, job, PATIENCE_MS),
-            () -> new Adder(all, progress));
+            () -> new Adder(all, progress, scan));
     scan.obstacle().ifPresent(found -> refuse(List.of(found.windowMs()), found.reason()));
     adders.forEach(Adder::handOver);
     return all;
@@ -383,20 +399,26 @@ public final class TimeRangeRecount {
 
     private final ExactTotals all;
     private final RecountProgress progress;
+    private final RangeScan scan;
     private ExactTotals totals = newTotals();
     private CompletenessCheckedRead.Range inHand;
 
     private long reachedMs;
     private long doneToMs;
 
-    Adder(ExactTotals all, RecountProgress progress) {
+    Adder(ExactTotals all, RecountProgress progress, RangeScan scan) {
+      this.scan = scan;
       this.all = all;
       this.progress = progress;
     }
 
     void handOver() {
-      synchronized (all) {
-        all.absorb(totals);
+      if (hasEnough == null) {
+        synchronized (all) {
+          all.absorb(totals);
+        }
+      } else {
+        MissingSchemaCheck.requireNone(totals);
       }
       totals = newTotals();
     }
@@ -423,6 +445,9 @@ public final class TimeRangeRecount {
       doneToMs = windowMs;
       if (totals.size() > MOST_GROUPS_OF_A_THREAD) {
         handOver();
+      }
+      if (hasEnough != null && hasEnough.getAsBoolean()) {
+        scan.stop();
       }
     }
 

@@ -169,6 +169,10 @@ public final class Node implements AutoCloseable {
           context(options, admin, bootstrap.ownTopics(), producer, meters, retrier);
       keepTables(context, retrier);
       var pipelines = work(context, options, bootstrap.sessionTimeoutMs(), request);
+      marker.judgeWhen(
+          endMs ->
+              pipelines.current().settledBeforeMs() > endMs
+                  && pipelines.shards(MergerReplicas::publishing).contains(0));
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics(), tables);
       checks.every(
           JobTopicWatcher.EVERY_MS,

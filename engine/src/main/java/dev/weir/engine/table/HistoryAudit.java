@@ -1,6 +1,7 @@
 package dev.weir.engine.table;
 
 import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.engine.JobHistory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
@@ -18,11 +19,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -44,12 +45,18 @@ public final class HistoryAudit implements AutoCloseable {
   /** The panes that start in [fromMs, toMs). */
   public record Span(long fromMs, long toMs) {}
 
+  /** When a history has wrong rows, and the {@link SuspectRows} of those times. */
+  record Findings(List<Span> spans, TableRows suspects) {}
+
   private final Supplier<TableTopic> topics;
+  private final Function<SourceReach, Stream<ForgottenRows>> forerunners;
+  private final LongUnaryOperator nextPaneMs;
+  private final SuspectRows suspects;
   private final TableHistory history;
   private final RowParser parser;
   private final long nowMs;
   private final GroupDictionary met = new GroupDictionary();
-  private final List<Span> outages = new ArrayList<>();
+  private final List<Span> spans = new ArrayList<>();
   private long wrongFromMs = Long.MAX_VALUE;
 
   // Null until it meets a step of such a build.
@@ -65,42 +72,55 @@ public final class HistoryAudit implements AutoCloseable {
 
   private long leftMs;
 
-  HistoryAudit(Supplier<TableTopic> topics, FollowedTable table, long startOffset, long nowMs) {
+  /**
+   * For the steps from an offset on.
+   *
+   * @param nextPaneMs gives the start of the job's first pane after a time
+   */
+  HistoryAudit(
+      Supplier<TableTopic> topics,
+      Function<SourceReach, Stream<ForgottenRows>> forerunners,
+      LongUnaryOperator nextPaneMs,
+      FollowedTable table,
+      long startOffset,
+      long nowMs) {
     this.topics = topics;
+    this.forerunners = forerunners;
+    this.nextPaneMs = nextPaneMs;
+    suspects = new SuspectRows(table);
     this.nowMs = nowMs;
     history = new TableHistory(table, startOffset, /* staysInChapter= */ false);
     parser = new RowParser(table);
   }
 
-  /** When a table's history has wrong rows. It finds none in records that it cannot read. */
-  public static List<Span> of(KafkaSettings kafka, FollowedTable table, long roomBytes) {
+  /** It finds nothing in records that it cannot read. */
+  static Findings of(KafkaSettings kafka, JobHistory job, FollowedTable table, long roomBytes) {
+    var nothing = new Findings(List.of(), new TableRows(table));
     try (var steps = new HistoryTopic(kafka, table, PATIENCE)) {
       if (!steps.exists()) {
-        return List.of();
+        return nothing;
       }
-      long start =
-          Stream.iterate(
-                  steps.latestChapter(),
-                  Objects::nonNull,
-                  (Chapter later) ->
-                      later.isWhole() ? steps.chapterBefore(later).orElse(null) : null)
-              .mapToLong(Chapter::offset)
-              .min()
-              .orElseThrow();
+      long start = steps.chapters().mapToLong(Chapter::offset).min().orElseThrow();
       try (var audit =
           new HistoryAudit(
-              () -> KafkaTableTopic.of(kafka, table), table, start, System.currentTimeMillis())) {
-        steps.read(
-            start,
-            steps.end(),
-            (record, step) -> audit.take(record.offset(), step),
-            () -> audit.wrongFromMs < Long.MAX_VALUE || audit.history.bytes() > roomBytes);
-        return audit.conclude();
+              () -> KafkaTableTopic.of(kafka, table),
+              reach ->
+                  Inheritance.forerunnersOf(table, job).stream()
+                      .map(other -> ForgottenRows.read(kafka, other, reach)),
+              timeMs ->
+                  job.outline(job.at(timeMs)).windowOf(timeMs)
+                      + job.outline(job.at(timeMs)).windowLengthMs(),
+              table,
+              start,
+              System.currentTimeMillis())) {
+        BooleanSupplier isFull = () -> audit.history.bytes() + audit.suspects.bytes() > roomBytes;
+        steps.read(start, steps.end(), (record, step) -> audit.take(record.offset(), step), isFull);
+        return audit.conclude(/* hasEveryStep= */ !isFull.getAsBoolean());
       }
     } catch (AuthorizationException
         | SerializationException
         | UnknownTopicOrPartitionException unreadable) {
-      return List.of();
+      return nothing;
     }
   }
 
@@ -111,12 +131,18 @@ public final class HistoryAudit implements AutoCloseable {
     if (before.rereads() && !step.source().rereads()) {
       noteRowsLeft();
     }
-    Set<ByteBuffer> deleted =
-        step.changes().stream()
-            .filter(
-                change -> change.cells() == null && isKnown(rowsBefore.rowOf(change.recordKey())))
-            .map(change -> ByteBuffer.wrap(change.recordKey()))
-            .collect(Collectors.toCollection(HashSet::new));
+    // The rows that it changes, as they were; and the keys of those that it deletes.
+    Map<ByteBuffer, byte[]> changed = new HashMap<>();
+    Set<ByteBuffer> deleted = new HashSet<>();
+    for (RowChange change : step.changes()) {
+      byte[] row = rowsBefore.rowOf(change.recordKey());
+      if (!Arrays.equals(row, change.cells())) {
+        changed.put(ByteBuffer.wrap(change.recordKey()), row);
+      }
+      if (change.cells() == null && isKnown(row)) {
+        deleted.add(ByteBuffer.wrap(change.recordKey()));
+      }
+    }
     history.take(offset, step);
     history.forgetPreviousChapter();
     if (history.lastOffset() != offset || !step.source().rereads()) {
@@ -126,23 +152,75 @@ public final class HistoryAudit implements AutoCloseable {
         !step.source().topicId().equals(scan().ends().topicId())
             || scan.ends().isBefore(step.source().offsets());
     wasOfAnotherTopic |= isOfAnotherTopic;
+    changed.keySet().forEach(suspects::replace);
     if (!isOfAnotherTopic) {
-      boolean differs = differsFromRecords(step.source().offsets(), deleted);
+      Set<ByteBuffer> unexplained = new HashSet<>(changed.keySet());
+      compareWithRecords(step.source().offsets(), unexplained, fromMs);
+      deleted.retainAll(unexplained);
       step.changes().stream()
           .filter(change -> change.cells() != null)
           .forEach(change -> deleted.remove(ByteBuffer.wrap(change.recordKey())));
       // They deleted the rows whose records had expired. A tombstone would have taken an offset.
-      boolean dropsRows = deleted.size() > sum(step.source()) - sum(before) && !wasOfAnotherTopic;
-      if (differs || (dropsRows && scan.isTrimmed()) || reordersRivals(step, rowsBefore)) {
+      boolean dropsRows =
+          deleted.size() > step.source().offsetsCopied() - before.offsetsCopied()
+              && !wasOfAnotherTopic;
+      if (dropsRows && scan.isTrimmed()) {
         wrongFromMs = Math.min(wrongFromMs, fromMs);
       }
       isOutageInDoubt |= dropsRows;
+      if (step.completesFromMs() != TableStep.NEVER) {
+        (step.chapter().isWhole() ? reorderedRivals(rowsBefore) : forgottenRows())
+            .forEach(row -> noteWrong(ByteBuffer.wrap(row.recordKey()), row.cells(), fromMs));
+      }
+      for (ByteBuffer key : unexplained) {
+        noteUnchecked(key, changed.get(key), fromMs);
+        noteUnchecked(key, rowOf(key), fromMs);
+      }
     }
     noteOutage(before, step, fromMs);
+    noteStalePanes(changed, fromMs);
+    if (step.source().freshMs() > before.freshMs()) {
+      suspects.endReplaced(
+          Math.max(Math.max(fromMs, step.source().freshMs()), history.rows().lastChangeMs()));
+    }
   }
 
-  private static long sum(SourceReach reach) {
-    return reach.offsets().stream().mapToLong(Long::longValue).sum();
+  private byte[] rowOf(ByteBuffer key) {
+    byte[] bytes = new byte[key.remaining()];
+    key.duplicate().get(bytes);
+    return history.rows().rowOf(bytes);
+  }
+
+  private void noteWrong(ByteBuffer key, byte[] row, long fromMs) {
+    wrongFromMs = Math.min(wrongFromMs, fromMs);
+    suspects.add(key, row, fromMs);
+  }
+
+  /** Once a history has one wrong row, any may be wrong whose records are gone. */
+  private void noteUnchecked(ByteBuffer key, byte[] row, long fromMs) {
+    if (wrongFromMs < Long.MAX_VALUE) {
+      suspects.add(key, row, fromMs);
+    }
+  }
+
+  private Stream<RowChange> forgottenRows() {
+    return forerunners
+        .apply(history.source())
+        .flatMap(earlier -> earlier.in(history, parser, topic).stream());
+  }
+
+  /** They could settle so far ahead that a change missed the second of some shorter panes. */
+  private void noteStalePanes(Map<ByteBuffer, byte[]> changed, long fromMs) {
+    long dueMs = nextPaneMs.applyAsLong(nextPaneMs.applyAsLong(history.source().freshMs()));
+    if (!changed.isEmpty() && history.source().freshMs() > 0 && dueMs < fromMs) {
+      var stale = new Span(dueMs, fromMs);
+      spans.add(stale);
+      changed.forEach(
+          (key, row) -> {
+            suspects.add(row, stale);
+            suspects.add(rowOf(key), stale);
+          });
+    }
   }
 
   private TopicScan scan() {
@@ -159,9 +237,9 @@ public final class HistoryAudit implements AutoCloseable {
   }
 
   /** Reads on to some offsets, and takes the keys that it meets out of a set. */
-  private boolean differsFromRecords(List<Long> offsets, Set<ByteBuffer> unexplained) {
+  private void compareWithRecords(List<Long> offsets, Set<ByteBuffer> unexplained, long fromMs) {
     TableRows rows = history.rows();
-    Set<ByteBuffer> misread = new HashSet<>();
+    Map<ByteBuffer, byte[]> misread = new HashMap<>(); // With their right readings.
     Map<ByteBuffer, ByteBuffer> displacedByJoinKey = new HashMap<>();
     boolean hasLost = false;
     for (var found = scan.next(offsets); found.isPresent(); found = scan.next(offsets)) {
@@ -174,12 +252,13 @@ public final class HistoryAudit implements AutoCloseable {
       byte[] row = rows.rowOf(reading.recordKey());
       met.add(reading.recordKey());
       unexplained.remove(key);
+      suspects.replace(key);
       misread.remove(key);
       if (!isKnown(row) || record.value() == null || parser.wasUnreadable()) {
         continue;
       }
       if (parser.mayBeMisreadingOf(row, reading.cells())) {
-        misread.add(key);
+        misread.put(key, reading.cells());
       } else if (Arrays.equals(row, reading.cells())) {
         displacedByJoinKey.compute(
             rows.findableKeyOf(row).orElseThrow(),
@@ -191,22 +270,25 @@ public final class HistoryAudit implements AutoCloseable {
       next[partition] = Math.max(next[partition], offsets.get(partition));
     }
     // A record that is gone may have been a later one of another key, or in another partition.
-    return (!misread.isEmpty() && !(hasLost && offsets.size() > 1 && scan.isTrimmed()))
-        || (!displacedByJoinKey.isEmpty() && !hasLost);
+    if ((!misread.isEmpty() && !(hasLost && offsets.size() > 1 && scan.isTrimmed()))
+        || (!displacedByJoinKey.isEmpty() && !hasLost)) {
+      wrongFromMs = Math.min(wrongFromMs, fromMs);
+    }
+    misread.forEach((key, reading) -> noteUnchecked(key, reading, fromMs));
+    Stream.concat(misread.keySet().stream(), displacedByJoinKey.values().stream())
+        .forEach(key -> noteUnchecked(key, rowOf(key), fromMs));
   }
 
   /** They could state a displaced row again after its rival, in a new chapter. */
-  private boolean reordersRivals(TableStep step, TableRows earlier) {
+  private Stream<RowChange> reorderedRivals(TableRows earlier) {
     TableRows later = history.rows();
-    return step.completesFromMs() != TableStep.NEVER
-        && step.chapter().isWhole()
-        && IntStream.range(0, later.versions())
-            .mapToObj(later::restate)
-            .filter(row -> row != null && isKnown(row.cells()))
-            .anyMatch(
-                row ->
-                    later.hasRival(row.recordKey(), row.cells())
-                        != earlier.hasRival(row.recordKey(), row.cells()));
+    return later
+        .restateAll()
+        .filter(row -> isKnown(row.cells()))
+        .filter(
+            row ->
+                later.hasRival(row.recordKey(), row.cells())
+                    != earlier.hasRival(row.recordKey(), row.cells()));
   }
 
   /** They guessed when, in an outage, lost records and new topics had changed the rows. */
@@ -218,7 +300,9 @@ public final class HistoryAudit implements AutoCloseable {
       if (isOutageInDoubt
           && before.freshMs() > 0
           && step.source().freshMs() - before.freshMs() > OUTAGE_MS) {
-        outages.add(new Span(fromMs, step.source().freshMs()));
+        var outage = new Span(fromMs, step.source().freshMs());
+        spans.add(outage);
+        suspects.addEveryRow(outage);
       }
       isOutageInDoubt = false;
     }
@@ -231,20 +315,17 @@ public final class HistoryAudit implements AutoCloseable {
         && !reach.sweeps()
         && reach.topicId().equals(scan.ends().topicId())
         && unfounded.isEmpty()) {
-      TableRows rows = history.rows();
       leftMs = reach.freshMs();
-      IntStream.range(0, rows.versions())
-          .mapToObj(rows::restate)
+      history
+          .rows()
+          .restateAll()
           .filter(
-              row ->
-                  row != null
-                      && isKnown(row.cells())
-                      && met.find(row.recordKey()) == GroupDictionary.ABSENT)
+              row -> isKnown(row.cells()) && met.find(row.recordKey()) == GroupDictionary.ABSENT)
           .forEach(row -> unfounded.put(ByteBuffer.wrap(row.recordKey()), row.fromMs()));
     }
   }
 
-  List<Span> conclude() {
+  Findings conclude(boolean hasEveryStep) {
     if (history.source().rereads()) {
       noteRowsLeft();
     }
@@ -258,9 +339,13 @@ public final class HistoryAudit implements AutoCloseable {
       unfounded.values().forEach(sinceMs -> wrongFromMs = Math.min(wrongFromMs, sinceMs));
     }
     if (wrongFromMs < Long.MAX_VALUE) {
-      outages.add(new Span(wrongFromMs, Long.MAX_VALUE));
+      var wrong = new Span(wrongFromMs, Long.MAX_VALUE);
+      spans.add(wrong);
+      if (wasOfAnotherTopic || !hasEveryStep) {
+        suspects.addEveryRow(wrong);
+      }
     }
-    return List.copyOf(outages);
+    return new Findings(spans.stream().distinct().toList(), suspects.rows());
   }
 
   @Override

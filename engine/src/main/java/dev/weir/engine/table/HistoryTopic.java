@@ -8,10 +8,12 @@ import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableStep;
 import dev.weir.query.table.TableStep.Chapter;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -61,6 +63,14 @@ final class HistoryTopic implements AutoCloseable {
     return named
         .filter(chapter -> chapter.offset() >= start)
         .orElse(new Chapter(end, TableStep.NEVER));
+  }
+
+  /** All that it still has, from the latest. */
+  Stream<Chapter> chapters() {
+    return Stream.iterate(
+        latestChapter(),
+        Objects::nonNull,
+        (Chapter later) -> later.isWhole() ? chapterBefore(later).orElse(null) : null);
   }
 
   /** Empty if there was none, or it has expired. */

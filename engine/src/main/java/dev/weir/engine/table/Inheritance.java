@@ -1,11 +1,13 @@
 package dev.weir.engine.table;
 
+import dev.weir.engine.JobHistory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,6 +33,16 @@ final class Inheritance {
     this.table = table;
     this.history = history;
     isStale = nowMs - history.source().freshMs() > CURRENT_WITHIN_MS;
+  }
+
+  /** A job's other tables with the same topic, from the latest. */
+  static List<FollowedTable> forerunnersOf(FollowedTable table, JobHistory job) {
+    List<FollowedTable> all = new ArrayList<>();
+    job.versions().forEach(version -> all.addAll(0, FollowedTable.of(job.outline(version))));
+    return all.stream()
+        .filter(other -> other.topic().equals(table.topic()) && !other.id().equals(table.id()))
+        .distinct()
+        .toList();
   }
 
   /** From the first of some tables that has a history. */

@@ -8,15 +8,18 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.MisreadMark;
 import dev.weir.engine.SchemaArchive;
+import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.Misreadings;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowWatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +31,7 @@ public final class MisreadSearch {
   private final KafkaSettings kafka;
   private final JobHistory history;
   private final long roomBytes;
-  private final Map<String, List<HistoryAudit.Span>> wrongByTable = new HashMap<>();
+  private final Map<String, HistoryAudit.Findings> byTable = new HashMap<>();
   private boolean hasSchemas;
 
   /** It passes over what of a table's history does not fit in some heap. */
@@ -71,24 +74,78 @@ public final class MisreadSearch {
               0,
               JobHistory.OPEN_END));
     }
-    // How far from a pane a window that has its events can start.
-    long reachMs = query.composition().map(its -> its.closeMs(its.windows().sizeMs())).orElse(0L);
-    for (FollowedTable table : FollowedTable.joinedBy(job, query)) {
-      for (HistoryAudit.Span wrong :
-          wrongByTable.computeIfAbsent(
-              table.id(), any -> HistoryAudit.of(kafka, table, roomBytes))) {
-        if (wrong.fromMs() < history.endMs(version) && version.firstWindowMs() < wrong.toMs()) {
-          marks.add(
-              new MisreadMark(
-                  Misreading.WRONG_ROW.name(),
-                  version.jobVersion(),
-                  query.name(),
-                  wrong.fromMs() - reachMs,
-                  Math.min(wrong.toMs(), JobHistory.OPEN_END - reachMs) + reachMs));
-        }
-      }
-    }
+    wrongSpans(job, query)
+        .filter(
+            wrong ->
+                wrong.fromMs() < history.endMs(version) && version.firstWindowMs() < wrong.toMs())
+        .forEach(wrong -> marks.add(markOf(version, query, wrong)));
     return marks;
+  }
+
+  private Stream<HistoryAudit.Span> wrongSpans(Job job, Query query) {
+    return FollowedTable.joinedBy(job, query).stream()
+        .flatMap(table -> audit(table).spans().stream());
+  }
+
+  private HistoryAudit.Findings audit(FollowedTable table) {
+    return byTable.computeIfAbsent(
+        table.id(), any -> HistoryAudit.of(kafka, history, table, roomBytes));
+  }
+
+  private static MisreadMark markOf(JobManifest version, Query query, HistoryAudit.Span wrong) {
+    long reachMs = reachMs(query);
+    return new MisreadMark(
+        Misreading.WRONG_ROW.name(),
+        version.jobVersion(),
+        query.name(),
+        wrong.fromMs() - reachMs,
+        Math.min(wrong.toMs(), JobHistory.OPEN_END - reachMs) + reachMs);
+  }
+
+  /** How far from a pane a window that has its events can start. */
+  private static long reachMs(Query query) {
+    return query.composition().map(its -> its.closeMs(its.windows().sizeMs())).orElse(0L);
+  }
+
+  /**
+   * Whether the input shows that no event of a mark's version looked for a row that may be wrong.
+   * That version must have ended. It reads on one thread, up to the first such event.
+   *
+   * @throws SetupException if the input cannot be read whole
+   */
+  public boolean isHarmless(MisreadMark mark) {
+    JobManifest version = history.versions().get(mark.ofVersion() - 1);
+    Job job = history.job(version);
+    Query query = job.query(mark.query());
+    // Without all of its evidence, there is no telling which rows a mark was about.
+    var wrong =
+        wrongSpans(job, query).filter(span -> markOf(version, query, span).equals(mark)).findAny();
+    if (wrong.isEmpty()) {
+      return false;
+    }
+    Map<FollowedTable, PastRows> past = new HashMap<>();
+    var watch =
+        new RowWatch(
+            FollowedTable.joinedBy(job, query).stream()
+                .collect(Collectors.toMap(table -> table, table -> audit(table).suspects())),
+            (table, paneMs) ->
+                past.computeIfAbsent(table, any -> new PastRows(kafka, table, () -> 0))
+                    .require(paneMs));
+    long fromMs =
+        Math.max(
+            wrong.get().fromMs(),
+            Math.max(history.first().firstWindowMs(), version.firstWindowMs() - reachMs(query)));
+    long toMs = Math.min(wrong.get().toMs(), history.endMs(version));
+    for (long atMs = history.jobAt(fromMs).windowOf(fromMs); atMs < toMs && !watch.hasSeenOne(); ) {
+      Job then = history.jobAt(atMs);
+      long untilMs =
+          Math.min(
+              history.endMs(history.at(atMs)), then.windowOf(toMs - 1) + then.windowLengthMs());
+      new TimeRangeRecount(kafka, history, query, atMs, untilMs)
+          .decodeBy(watch.over(job), watch::hasSeenOne);
+      atMs = untilMs;
+    }
+    return !watch.hasSeenOne();
   }
 
   private Stream<String> schemasAt(String registry) {

@@ -62,7 +62,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
               () -> spareBytes(),
               () ->
                   !FormatFeature.LOSS_OF_EVERY_ROW.isIn(context.history().get().latest().format()));
-      keeper = new TableKeeper(host, table, () -> schedule, forerunnersOf(table));
+      keeper = new TableKeeper(host, table, () -> schedule, Inheritance.forerunnersOf(table, seen));
       thread = context.start("table", keeper);
       gauge(Metric.TABLE_ROWS, () -> latest().rows());
       gauge(Metric.TABLE_BAD_ROWS, () -> latest().badRows());
@@ -186,16 +186,6 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
             table ->
                 !kept.containsKey(idOf(table)) || kept.get(idOf(table)).keeper.hasSeenHistory())
         .map(CopyMark::of)
-        .toList();
-  }
-
-  /** The other tables that have followed a table's topic, from the latest version's. */
-  private List<FollowedTable> forerunnersOf(FollowedTable table) {
-    List<FollowedTable> all = new ArrayList<>();
-    seen.versions().forEach(version -> all.addAll(0, FollowedTable.of(seen.outline(version))));
-    return all.stream()
-        .filter(other -> other.topic().equals(table.topic()) && !idOf(other).equals(idOf(table)))
-        .distinct()
         .toList();
   }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
+import dev.weir.query.table.TableRows;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,14 +47,7 @@ class HistoryAuditTest {
     site.settle();
     long fromMs = site.history.settledMs() + 1;
     site.topic.write("7", value, site.nowMs);
-    site.writeAsOlderBuild(
-        List.of(
-            new RowParser(site.table)
-                .parse(
-                    "7".getBytes(UTF_8),
-                    "{\"owner\":\"zeta\"}".getBytes(UTF_8),
-                    fromMs,
-                    any -> null)));
+    copyAsRow7();
 
     assertWrongFrom(fromMs);
   }
@@ -91,6 +86,90 @@ class HistoryAuditTest {
     assertThat(site.auditAsOlderBuilds())
         .singleElement()
         .matches(span -> span.fromMs() == fromMs && span.toMs() < laterMs);
+  }
+
+  @Test
+  void onlyAMisreadRowIsSuspectAndOnlyUntilItIsWrittenAgain() {
+    site.put("1", "a", "acme");
+    site.settle();
+    misreadRow7();
+    long wrongMs = site.settle();
+    site.put("7", "7", "zeta");
+    site.put("2", "b", "bolt");
+    long mendedMs = site.settle();
+
+    assertThat(suspectsAt(wrongMs)).containsExactly("7");
+    assertThat(suspectsAt(mendedMs)).isEmpty();
+  }
+
+  @Test
+  void afterAMisreadRowSoIsOneWhoseRecordIsGone() {
+    site.settle();
+    misreadRow7();
+    site.put("a", "a", "acme");
+    long paneMs = site.settle();
+    site.put("a", "a", "bolt");
+    site.settle();
+    site.topic.compact(site.nowMs);
+
+    assertThat(suspectsAt(paneMs)).containsExactly("a", "7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewColumnThatRevivedOneRowAndLostAnotherIsFoundOut(boolean inherits) {
+    site.inherits = inherits;
+    site.put("b", "b", "bolt");
+    long expiredMs = site.settle();
+    site.run(2000);
+    site.put("a", "a", "acme");
+    site.put("7", "7", "zeta");
+    site.settle();
+    site.topic.addPartition();
+    site.delete("a");
+    site.settle();
+    site.topic.compact(site.nowMs + 2 * MemoryTableTopic.TOMBSTONE_LIFE_MS);
+    site.topic.trim(0, expiredMs);
+    site.delete("7");
+    site.changeColumns();
+    long paneMs = site.settle();
+
+    assertThat(site.auditAsOlderBuilds()).hasSize(inherits ? 0 : 1);
+    assertThat(suspectsAt(paneMs)).isEqualTo(inherits ? List.of() : List.of("a", "b"));
+  }
+
+  @Test
+  void aChangeThatMissedTheSecondOfShorterPanesSpoilsOnlyThoseThatWereSettled() {
+    site.put("a", "a", "acme");
+    site.settle();
+    long changedMs = site.nowMs;
+    long settledMs = site.history.settledMs();
+    site.put("a", "a", "zeta");
+    site.settle();
+
+    assertThat(site.auditAsOlderBuilds()).isEmpty();
+    assertThat(site.auditAsOlderBuilds(10).spans())
+        .singleElement()
+        .matches(span -> span.fromMs() <= changedMs + 20 && span.toMs() == settledMs + 1);
+  }
+
+  private void misreadRow7() {
+    site.topic.write("7", "{'id':null,'owner':'zeta'}", site.nowMs);
+    copyAsRow7();
+  }
+
+  private void copyAsRow7() {
+    byte[] value = "{\"owner\":\"zeta\"}".getBytes(UTF_8);
+    long fromMs = site.history.settledMs() + 1;
+    site.writeAsOlderBuild(
+        List.of(new RowParser(site.table).parse("7".getBytes(UTF_8), value, fromMs, any -> null)));
+  }
+
+  private List<String> suspectsAt(long paneMs) {
+    TableRows suspects = site.auditAsOlderBuilds(TableSimulation.PANE_MS).suspects();
+    return Stream.of("a", "b", "7")
+        .filter(id -> !site.ownerIn(suspects, id, paneMs).equals(TableSimulation.NO_ROW))
+        .toList();
   }
 
   private void assertWrongFrom(long fromMs) {

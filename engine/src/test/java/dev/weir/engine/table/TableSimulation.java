@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /** The real copying of a table, with a topic, a history and a clock that are in memory. */
 final class TableSimulation {
@@ -48,6 +49,7 @@ final class TableSimulation {
   long roomBytes = Long.MAX_VALUE;
   long mostBytes;
   boolean mayHaveOlderNodes;
+  boolean inherits = true;
 
   /** It is given each pane once, as soon as that is settled. */
   LongConsumer onPane = paneMs -> {};
@@ -120,7 +122,19 @@ final class TableSimulation {
 
   /** Takes every step for one that a build of format 4 wrote. */
   List<HistoryAudit.Span> auditAsOlderBuilds() {
-    try (var audit = new HistoryAudit(() -> topic, table, 0, nowMs)) {
+    return auditAsOlderBuilds(PANE_MS).spans();
+  }
+
+  /** The same for a job whose panes had another length. */
+  HistoryAudit.Findings auditAsOlderBuilds(long paneMs) {
+    try (var audit =
+        new HistoryAudit(
+            () -> topic,
+            any -> Stream.ofNullable(forerunner).map(its -> new ForgottenRows(otherTable(), its)),
+            timeMs -> timeMs - timeMs % paneMs + paneMs,
+            table,
+            0,
+            nowMs)) {
       for (int offset = 0; offset < steps.size(); offset++) {
         TableStep its = TableStep.parse(steps.get(offset)).orElseThrow();
         SourceReach at = its.source();
@@ -138,7 +152,7 @@ final class TableSimulation {
                 reach,
                 its.changes()));
       }
-      return audit.conclude();
+      return audit.conclude(/* hasEveryStep= */ true);
     }
   }
 
@@ -168,7 +182,7 @@ final class TableSimulation {
     if (composer == null) {
       var inheritance =
           Optional.ofNullable(forerunner)
-              .filter(any -> history.source().topicId().isEmpty())
+              .filter(any -> inherits && history.source().topicId().isEmpty())
               .map(earlier -> new Inheritance(otherTable(), earlier, nowMs));
       var copier =
           new TableCopier(

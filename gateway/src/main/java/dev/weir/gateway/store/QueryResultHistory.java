@@ -136,7 +136,8 @@ final class QueryResultHistory {
                             || (mark.ofVersion() == jobVersion - 1
                                 && fromMs < Math.min(toMs, firstWindowMs)))
                         && mark.query().equals(query.name())
-                        && mark.overlaps(fromMs, toMs));
+                        && mark.overlaps(fromMs, toMs)
+                        && mark.standsAmong(marks.get()));
   }
 
   QueryMeaning meaning() {

@@ -123,6 +123,8 @@ class StoredJobsIT {
                   latest.format() == JobManifest.FORMAT && job.nowMs() > latest.firstWindowMs());
 
       assertThat(job.answer("sound", then.fromMs(), then.toMs())).isEqualTo(sound);
+      // Its table has a misread row too, but for a campaign that had no events.
+      assertThat(job.answer("unharmed", then.fromMs(), then.toMs())).isEqualTo(sound);
       JsonNode totals = job.totals("misjoined", then.fromMs(), then.toMs());
       assertThat(totals.path("estimated_windows")).isEqualTo(totals.get("windows"));
       assertThat(totals.at("/rows/0/reasons").toString()).contains("misread");

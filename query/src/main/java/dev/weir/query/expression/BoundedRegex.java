@@ -2,6 +2,7 @@ package dev.weir.query.expression;
 
 import com.google.re2j.Pattern;
 import dev.weir.query.expression.BacktrackingSearch.GaveUp;
+import java.util.List;
 
 /**
  * A regular expression with RE2's meaning, whose time is linear in the text. Any thread may use it.
@@ -177,5 +178,25 @@ final class BoundedRegex {
       return end;
     }
     return end < text.length() ? text.offsetByCodePoints(end, 1) : end + 1;
+  }
+
+  /**
+   * Whether builds before format 5 could split a character in replacing. After an empty match they
+   * went on by one UTF-16 unit.
+   */
+  boolean onceSplitCharacters(String replacement) {
+    // An empty match depends only on whether a word, a line or the text ends before it.
+    for (String before : List.of("", "a", " ", "\n")) {
+      var matcher = linear.matcher(before + Character.toString(0x1F600));
+      int at = before.length();
+      if (matcher.find(at)
+          && matcher.end() == at
+          && matcher.find(at + 1)
+          && matcher.start() == at + 1
+          && (!replacement.isEmpty() || matcher.end() > matcher.start())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

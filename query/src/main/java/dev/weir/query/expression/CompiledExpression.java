@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
+import dev.weir.core.job.Misreading;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,8 +29,10 @@ import org.apache.calcite.linq4j.tree.Primitive;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -75,7 +79,7 @@ final class CompiledExpression implements FieldFormula {
   private final List<Integer> inputs;
   private final int scale;
   private final boolean mayFail;
-  private final boolean testsFailure;
+  private final Set<Misreading> misreadings = EnumSet.noneOf(Misreading.class);
   private final Function1<Object, Object> code;
 
   CompiledExpression(
@@ -88,14 +92,30 @@ final class CompiledExpression implements FieldFormula {
     this.scale = scale;
     mayFail = FlinkCallRewriter.mayFail(computed, SAFE_ON_TEXT);
     // COALESCE has such a test too, but then computes what it has tested.
-    testsFailure =
-        sql.matches("(?is).*(IS|NOT)\\s*NULL.*") && FlinkCallRewriter.testsFailure(computed);
+    if (sql.matches("(?is).*(IS|NOT)\\s*NULL.*") && FlinkCallRewriter.testsFailure(computed)) {
+      misreadings.add(Misreading.TESTED_FAILURE);
+    }
+    if (maySplitCharacter(node)) {
+      misreadings.add(Misreading.SPLIT_CHARACTER);
+    }
     code = compile(translator, computed, fields);
   }
 
   @Override
-  public boolean testsFailure() {
-    return testsFailure;
+  public Set<Misreading> misreadings() {
+    return Set.copyOf(misreadings);
+  }
+
+  private static boolean maySplitCharacter(RexNode node) {
+    return node instanceof RexCall call
+        && ((call.getOperator().getName().equals("REGEXP_REPLACE")
+                && RexUtil.removeCast(call.getOperands().get(1)) instanceof RexLiteral regex
+                && RexUtil.removeCast(call.getOperands().get(2)) instanceof RexLiteral replacement
+                && !regex.isNull()
+                && !replacement.isNull()
+                && new BoundedRegex(RexLiteral.stringValue(regex))
+                    .onceSplitCharacters(RexLiteral.stringValue(replacement)))
+            || call.getOperands().stream().anyMatch(CompiledExpression::maySplitCharacter));
   }
 
   /** Calcite prints the type of a CAST, but not that of a TRY_CAST. */

@@ -30,9 +30,13 @@ public record FollowedRowProbe(
 
   @Override
   public FieldFormula inPane(long startMs, Map<Object, Object> shared) {
-    TableRows found =
+    return among(
         (TableRows)
-            shared.computeIfAbsent(table, any -> RowsOfPanes.finderOf(table).find(table, startMs));
+            shared.computeIfAbsent(table, any -> RowsOfPanes.finderOf(table).find(table, startMs)),
+        startMs);
+  }
+
+  FollowedRowProbe among(TableRows found, long startMs) {
     return new FollowedRowProbe(
         table, inputs, scales, found, startMs, found.hasRowOfUnknownKey(startMs));
   }

@@ -319,6 +319,11 @@ public final class TableRows {
     return new RowChange(Arrays.copyOf(name, name.length - 1), cellsOf(version), fromMs[version]);
   }
 
+  /** The same for every row that it has after every change so far. */
+  public Stream<RowChange> restateAll() {
+    return IntStream.range(0, versions).mapToObj(this::restate).filter(Objects::nonNull);
+  }
+
   /** How many rows it has after every change so far. For any thread. */
   public int rows() {
     return rows;

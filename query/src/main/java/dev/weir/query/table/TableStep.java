@@ -69,6 +69,10 @@ public record TableStep(
       boolean rereads) {
     public static final SourceReach NOTHING =
         new SourceReach("", List.of(), 0, false, false, false);
+
+    public long offsetsCopied() {
+      return offsets.stream().mapToLong(Long::longValue).sum();
+    }
   }
 
   public byte[] toBytes() {

@@ -374,15 +374,16 @@ class SqlMeaningTest {
         .containsExactly(false, isMisread);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: STORED-1, a misreading that only the input shows is believed",
-      withExceptions = AssertionError.class)
-  void resultsOfFormat4ThatMayHaveSplitACharacterAreDisbelieved() {
-    String sql = "SELECT COUNT(*) FROM wins GROUP BY W, REGEXP_REPLACE(g, 'x*', '-')";
+  @ParameterizedTest
+  @CsvSource({"x*, -, true", "^|., '', true", "x*, '', false", "^x*, -, false", "x+, -, false"})
+  void resultsOfFormat4ThatMayHaveSplitACharacterAreDisbelieved(
+      String regex, String replacement, boolean isMisread) {
+    String sql =
+        "SELECT COUNT(*) FROM wins GROUP BY W, UPPER(REGEXP_REPLACE(g, '%s', '%s'))"
+            .formatted(regex, replacement);
 
     assertThat(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)).misreadings())
-        .isNotEmpty();
+        .isEqualTo(isMisread ? Map.of("q0", Set.of(Misreading.SPLIT_CHARACTER)) : Map.of());
   }
 
   @Test
