@@ -8,6 +8,6 @@ Found by an independent trial of SQL.
 
 **Fix.** It goes on by one code point.
 
-**Cost.** Results that were stored with such a group are still believed.
+**Cost.** Stored results of such a query [are not believed](bug-stored-more-evidence.md).
 
 **Tests.** `SqlMeaningTest.aReplacementSplitsNoCharacter`. `BoundedRegexTest` took the library's splitting for the truth, and now steps by code points too.

@@ -8,6 +8,6 @@ Found by an independent trial of values, formats and SQL.
 
 **Fix.** Such a key counts an invalid event in each query that reads none of the fields which it lacks. Changing the strata would have moved a running job's groups between shards.
 
-**Cost.** A query that does read such a field still leaves the event out (SOURCES-2).
+**Cost.** None. A query that does read such a field was [mended later](bug-filter-past-a-key.md).
 
 **Test.** `SqlMeaningTest`.

@@ -14,7 +14,7 @@ topic shows, and is refused if one of those is unknown. At first the tolerance a
 
 **Cost.** While a job has a version from before format 5, each start of a node reads its tables' histories in the background, and a gateway waits up to 10 s for that.
 
-**What is left.** There is no evidence once the records are gone, nor of TABLES-5 and 16, a split emoji or a float's last digit. A table that takes over an eighth of every
+**What is left.** [More evidence](bug-stored-more-evidence.md) was added later. A table that takes over an eighth of every
 node's heap is checked only by bills.
 
 **Tests.** `StoredJobsIT.onlyTheQueryWhoseTable…`, on a disk that 0.2.0 wrote. `HistoryAuditTest`, and `SqlMeaningTest.aWrapperInARegistrysSchema…` and `resultsOfFormat4ThatTook…`.

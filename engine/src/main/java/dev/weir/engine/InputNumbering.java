@@ -106,7 +106,7 @@ public final class InputNumbering implements Sources.Numbering {
                 : job.topics().contains(topic) ? Integer.MAX_VALUE : 0);
   }
 
-  private boolean covers(Map<String, Integer> partitions) {
+  public boolean covers(Map<String, Integer> partitions) {
     InputPartitions known = table;
     return known == null || known.isOpen() || known.covering(partitions).equals(known);
   }

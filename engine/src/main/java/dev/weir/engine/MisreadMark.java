@@ -14,8 +14,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * evidence.
  *
  * @param misread the name of a {@link Misreading}
- * @param harmless whether the input has shown that no event met the misreading. Such a mark answers
- *     the one that is otherwise the same
+ * @param harmless true if it says the opposite: the input has shown that no event of those windows
+ *     met the misreading
  */
 public record MisreadMark(
     String misread, int ofVersion, String query, long fromMs, long toMs, boolean harmless) {
@@ -24,13 +24,16 @@ public record MisreadMark(
     this(misread, ofVersion, query, fromMs, toMs, false);
   }
 
-  public MisreadMark asHarmless() {
-    return new MisreadMark(misread, ofVersion, query, fromMs, toMs, true);
-  }
-
-  /** Whether it holds against results, given all of a job's marks. */
-  public boolean standsAmong(Set<MisreadMark> all) {
-    return !all.contains(asHarmless());
+  /** Whether it holds against some window that starts in a range, given all of a job's marks. */
+  public boolean standsIn(long otherFromMs, long otherToMs, Set<MisreadMark> all) {
+    return overlaps(otherFromMs, otherToMs)
+        && all.stream()
+            .filter(other -> other.harmless && other.ofVersion == ofVersion)
+            .filter(other -> other.misread.equals(misread) && other.query.equals(query))
+            .noneMatch(
+                other ->
+                    other.fromMs <= Math.max(fromMs, otherFromMs)
+                        && other.toMs >= Math.min(toMs, otherToMs));
   }
 
   /** Empty unless it is a mark whose cause this build knows. */

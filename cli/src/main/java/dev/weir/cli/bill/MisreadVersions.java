@@ -36,10 +36,12 @@ public final class MisreadVersions {
     Set<Misreading> causes =
         new TreeSet<>(history.outline(version).misreadings().getOrDefault(query, Set.of()));
     history.marksOf(version.jobVersion(), query).stream()
-        .filter(mark -> mark.overlaps(fromMs, toMs))
+        .filter(mark -> !mark.harmless() && mark.overlaps(fromMs, toMs))
         // Nobody has looked at the events from before the job.
         .filter(
-            mark -> mark.standsAmong(history.marks()) || fromMs < history.first().firstWindowMs())
+            mark ->
+                mark.standsIn(fromMs, toMs, history.marks())
+                    || fromMs < history.first().firstWindowMs())
         .forEach(mark -> causes.add(mark.cause()));
     return causes;
   }

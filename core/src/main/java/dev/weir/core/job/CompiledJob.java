@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,8 +24,11 @@ public final class CompiledJob {
    *
    * @param knownFromKey true only of a plain count, which needs no decode if the event has a key
    * @param rule the {@link Validity} rule by which it takes events
+   * @param ofKey what an invalid event's key must pass too: the conditions on those fields of its
+   *     stratum that the key may lack
    */
-  public record Term(int channel, Condition residual, boolean knownFromKey, int rule) {
+  public record Term(
+      int channel, Condition residual, boolean knownFromKey, int rule, Condition ofKey) {
     /** Whether an event that is valid for every query adds its whole size. */
     public boolean isWhole() {
       return knownFromKey
@@ -105,7 +109,11 @@ public final class CompiledJob {
     for (int channel = 0; channel < channels(); channel++) {
       terms.add(
           new Term(
-              channel, Condition.ALWAYS, channel == 0, validity.ruleCovering(usersOf(channel))));
+              channel,
+              Condition.ALWAYS,
+              channel == 0,
+              validity.ruleCovering(usersOf(channel)),
+              Condition.ALWAYS));
     }
     outputs =
         job.queries().stream()
@@ -194,19 +202,44 @@ public final class CompiledJob {
     conjuncts(new Condition.All(List.of(query.where(), aggregate.filter(), hasValue)))
         .forEach(
             part ->
-                (part.fields().allMatch(job.strata()::contains) ? onStrata : onEvents).add(part));
+                (part.fields().allMatch(job.strata()::contains) && !selectsWhatAKeyLacks(part)
+                        ? onStrata
+                        : onEvents)
+                    .add(part));
     Condition strata = new Condition.All(onStrata);
     Condition residual = new Condition.All(onEvents);
     long fedBy = reach.of(query.where(), aggregate);
     int rule = validity.ruleOf(query);
+    Condition ofKey = new Condition.All(onStrata.stream().filter(this::readsPastAKey).toList());
     if (job.isBreakdown(query)) {
-      int term = intern(terms, new Term(channel, residual, false, rule));
+      int term = intern(terms, new Term(channel, residual, false, rule, ofKey));
       Division division = new Division(term, labelFields(query));
       return new Source(term, channel, strata, intern(divisions, division), fedBy);
     }
     Term term =
-        new Term(channel, residual, channel == 0 && onEvents.isEmpty() && aggregate.isSum(), rule);
+        new Term(
+            channel,
+            residual,
+            channel == 0 && onEvents.isEmpty() && aggregate.isSum(),
+            rule,
+            ofKey);
     return new Source(intern(terms, term), channel, strata, -1, fedBy);
+  }
+
+  private boolean readsPastAKey(Condition part) {
+    return job.rules() == JobFileRules.CURRENT
+        && IntStream.range(0, job.sources().count())
+            .anyMatch(source -> part.fields().anyMatch(job.lackedByKeyOf(source)::contains));
+  }
+
+  /** Such an event's stratum has a stand-in for that null, and so would fail. */
+  private boolean selectsWhatAKeyLacks(Condition part) {
+    if (part instanceof Condition.All all) {
+      return all.parts().stream().anyMatch(this::selectsWhatAKeyLacks);
+    } else if (part instanceof Condition.Any any) {
+      return any.parts().stream().anyMatch(this::selectsWhatAKeyLacks);
+    }
+    return part instanceof Condition.Present test && test.negated() && readsPastAKey(part);
   }
 
   private List<Integer> labelFields(Query query) {

@@ -39,9 +39,11 @@ public final class InvalidEventOwner {
       known.set(field, event.hasBadFields() && !event.isBad(field));
     }
     if (key != null) {
-      values.copy(stratumFields, key);
       for (int field : stratumFields) {
-        known.set(field);
+        if (key.has(field)) {
+          values.take(field, key, field);
+          known.set(field);
+        }
       }
     }
   }

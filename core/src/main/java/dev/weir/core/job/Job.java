@@ -266,6 +266,15 @@ public record Job(
     return strata.stream().filter(field -> !slotFields().contains(field)).toList();
   }
 
+  /** Those of them that one source's key lacks, since another's is longer. */
+  public List<Integer> lackedByKeyOf(int source) {
+    if (!sources.areSeveral() || sources.list().get(source).key().isEmpty()) {
+      return List.of();
+    }
+    JobSource its = sources.list().get(source);
+    return keyFields().stream().filter(field -> !its.keyGivesAll(List.of(field))).toList();
+  }
+
   /** Whether a field's value depends on a row of a table that follows a topic. */
   public boolean needsFollowedRow(int field) {
     return fields

@@ -24,11 +24,14 @@ public final class Validity {
    * @param needed for each field that they read, the events in which it must be good
    * @param keyCounts whether a key makes an invalid event count. In event time it has no window.
    * @param sources the set of those that they read
+   * @param shortKeys the set of sources whose keys lack too much to make one count
    */
-  private record Rule(Map<Integer, Condition> needed, boolean keyCounts, long sources) {
+  private record Rule(
+      Map<Integer, Condition> needed, boolean keyCounts, long sources, long shortKeys) {
     boolean takesEveryEventOf(Rule other) {
       return other.needed.entrySet().containsAll(needed.entrySet())
-          && (keyCounts || !other.keyCounts);
+          && (keyCounts || !other.keyCounts)
+          && (shortKeys & other.sources & ~other.shortKeys) == 0;
     }
   }
 
@@ -36,11 +39,11 @@ public final class Validity {
   private final List<Rule> rules = new ArrayList<>();
   private final Map<String, Integer> ruleByQuery = new HashMap<>();
 
-  /** By rule, the set of sources whose keys have every field of the stratum that it reads. */
-  private final long[] keySuffices;
+  private final List<List<Integer>> lackedByKeys;
 
   public Validity(Job job) {
     this.job = job;
+    lackedByKeys = IntStream.range(0, job.sources().count()).mapToObj(job::lackedByKeyOf).toList();
     for (Query query : job.queries()) {
       Rule rule = job.rules().isBeforeFormat4() ? everyField() : fieldsOf(query);
       if (!rules.contains(rule)) {
@@ -48,23 +51,12 @@ public final class Validity {
       }
       ruleByQuery.put(query.name(), rules.indexOf(rule));
     }
-    keySuffices =
-        rules.stream()
-            .mapToLong(rule -> job.sources().where(source -> keySuffices(rule, source)))
-            .toArray();
-  }
-
-  private boolean keySuffices(Rule rule, int source) {
-    return !job.sources().areSeveral()
-        || job.keyFields().stream()
-            .filter(field -> needs(rule, field, source))
-            .allMatch(field -> job.sources().list().get(source).keyGivesAll(List.of(field)));
   }
 
   private Rule everyField() {
     Map<Integer, Condition> needed = new HashMap<>();
     IntStream.range(0, job.fields().size()).forEach(field -> needed.put(field, Condition.ALWAYS));
-    return new Rule(needed, true, Sources.ALL);
+    return new Rule(needed, true, Sources.ALL, 0);
   }
 
   private Rule fieldsOf(Query query) {
@@ -84,7 +76,23 @@ public final class Validity {
               .map(how -> how.neededBy(query.name()))
               .orElseGet(() -> whereNeeded(field, sources, read)));
     }
-    return new Rule(needed, !query.isInEventTime() && !isPlacedByFollowedRow(query), sources);
+    long shortKeys = 0;
+    for (int source = 0; source < read.size(); source++) {
+      for (int field : job.lackedByKeyOf(source)) {
+        if (read.get(source).contains(field) && !canDoWithout(query, field)) {
+          shortKeys |= 1L << source;
+        }
+      }
+    }
+    return new Rule(
+        needed, !query.isInEventTime() && !isPlacedByFollowedRow(query), sources, shortKeys);
+  }
+
+  /**
+   * Whether a query can count an event in which a field of the stratum is null. No group can be.
+   */
+  private boolean canDoWithout(Query query, int field) {
+    return job.rules() == JobFileRules.CURRENT && !query.groupBy().contains(field);
   }
 
   /**
@@ -209,8 +217,14 @@ public final class Validity {
     if (key == null || rule == loosestRule()) {
       return key;
     }
-    return rules.get(rule).keyCounts && Sources.has(keySuffices[rule], job.sources().numberOf(key))
+    return rules.get(rule).keyCounts
+            && !Sources.has(rules.get(rule).shortKeys, job.sources().numberOf(key))
         ? key
         : null;
+  }
+
+  /** Makes null those fields of a {@linkplain Decoder#readShortKey short key} that it lacked. */
+  public void dropStandIns(Event key) {
+    lackedByKeys.get(job.sources().numberOf(key)).forEach(key::setNull);
   }
 }

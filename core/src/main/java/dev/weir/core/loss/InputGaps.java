@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 public record InputGaps(Set<InputLoss> losses, List<InputDoubt> doubts) {
 
   public static final InputGaps NONE = new InputGaps(Set.of(), List.of());
+  public static final InputGaps ALL_IN_DOUBT =
+      new InputGaps(Set.of(), List.of(new InputDoubt(0, Long.MAX_VALUE)));
 
   /** Whether a window that has no result yet may have had any of the lost events. */
   public boolean isLost(long startMs, long endMs) {

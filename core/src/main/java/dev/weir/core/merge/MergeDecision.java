@@ -116,7 +116,7 @@ public record MergeDecision(
 
     /** With no known end, the result has no upper bound, but the window can still be recounted. */
     Used inDoubt() {
-      return new Used(partition, lossy, extent.unclosed(), false, stragglers, mayReach);
+      return new Used(partition, lossy, extent.unclosed(), false, stragglers, 0);
     }
 
     /** The offsets of a partition that lost input may be those of another log. */

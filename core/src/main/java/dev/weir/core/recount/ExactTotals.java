@@ -206,11 +206,12 @@ public final class ExactTotals {
       }
       unreadableSchema = problem.contains(Decoder.UNREADABLE_SCHEMA) ? problem : unreadableSchema;
     }
-    boolean keyed =
-        decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields)
-            || (!valid && compiled.job().keyGivesStratum() && decoder.readShortKey(at, keyFields));
+    boolean keyed = decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields);
     if (keyed) {
       event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
+    } else if (!valid && compiled.job().keyGivesStratum() && decoder.readShortKey(at, keyFields)) {
+      compiled.validity().dropStandIns(keyFields);
+      keyed = true;
     }
     if (!valid) {
       countInvalid(classifier.timingOfInvalid(paneStartMs, event, at), keyed);

@@ -391,6 +391,9 @@ final class EventSampler {
           event.copy(stratumFields, shortKey);
         }
       }
+      if (hasShortKey) {
+        compiled.validity().dropStandIns(shortKey);
+      }
       invalid.noteIfUnreadable(reason);
       setup.rejects().invalid(partition, at.offset(), reason);
     }
@@ -455,7 +458,7 @@ final class EventSampler {
 
   /** What the event that was last judged adds to a term. */
   private long valueIn(int term) {
-    Event counted = views.by(terms[term].rule());
+    Event counted = views.in(terms[term]);
     if (counted == null || (testsFields && !terms[term].residual().test(counted))) {
       return 0;
     }

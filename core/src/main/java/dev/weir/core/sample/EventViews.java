@@ -1,5 +1,6 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Validity;
 
@@ -28,5 +29,11 @@ final class EventViews {
   /** Null if it counts for nothing. */
   Event by(int rule) {
     return isValidForAll ? event : byRule[rule];
+  }
+
+  /** Null if it adds nothing to a term, whatever that term's residual. */
+  Event in(CompiledJob.Term term) {
+    Event view = by(term.rule());
+    return isValidForAll || view == null || term.ofKey().test(view) ? view : null;
   }
 }

@@ -201,7 +201,7 @@ public final class TimeRangeRecount {
    * Only puts the events through the decoders of a job that has the query, until told to stop. It
    * takes one thread and little heap.
    *
-   * @throws Refusal if it cannot be sure that those were all
+   * @throws Refusal if it cannot be sure that those were all which results have had
    */
   public void decodeBy(Job reading, BooleanSupplier until) {
     readingJob = reading;
@@ -325,7 +325,9 @@ public final class TimeRangeRecount {
     InputGaps gaps = gaps(clock);
     gaps.losses().forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
-    gaps.doubts().stream().reduce(InputDoubt::through).ifPresent(this::refuse);
+    if (hasEnough == null) {
+      gaps.doubts().stream().reduce(InputDoubt::through).ifPresent(this::refuse);
+    }
     noteResultsWithoutDecisions(run, reader, known);
     ExactTotals totals = read(run, known, source);
     unfound.values().removeIf(events -> events <= 0);

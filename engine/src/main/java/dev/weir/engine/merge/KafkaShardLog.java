@@ -192,7 +192,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public List<InputGaps> inputGaps() {
     return IntStream.range(0, losses.size())
-        .mapToObj(s -> losses.get(s).gaps().lostUntil(losses.size() == 1 ? -1 : replacedMs(s)))
+        .mapToObj(
+            s ->
+                losses
+                    .get(s)
+                    .gaps()
+                    .lostUntil(losses.size() == 1 ? -1 : replacedMs(s))
+                    .plus(partitionCount.lacksNumbers(s) ? InputGaps.ALL_IN_DOUBT : InputGaps.NONE))
         .toList();
   }
 
@@ -436,11 +442,18 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       TopicLeaders proven = KafkaFutures.await(inputs.get(source));
       boolean isSame = proven.topicId().equals(InputIds.of(decision.inputId(), source));
       int partitions = isSame ? proven.partitions() : 0;
-      if (partitions > context.partitions().countBelow(decision.used().size(), topic)) {
+      if (partitions > context.partitions().countBelow(decision.used().size(), topic)
+          && !(partitionCount.lacksNumbers(source) && leavesOpen(decision, source))) {
         partitionCount.of(source).hasAtLeast(InputIds.of(decision.inputId(), source), partitions);
         throw new TimeoutException("The input has partitions that this result overlooks");
       }
     }
+  }
+
+  private boolean leavesOpen(MergeDecision decision, int source) {
+    return decision.used().stream()
+        .filter(used -> context.compiled().job().sourceOf(used.partition()) == source)
+        .allMatch(used -> used.lossy() || (!used.extent().closed() && used.mayReach() == 0));
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes one {@link MisreadSearch} when a node starts, and records what that finds. Once a version
- * with wrong rows has ended, an elected node looks for events that met them, and records if none
+ * with wrong rows has ended, an elected node looks for events that met them, and records where none
  * did.
  */
 final class MisreadMarker implements WorkerThread.Task {
@@ -34,14 +34,16 @@ final class MisreadMarker implements WorkerThread.Task {
   private static final long RETRY_MS = 30_000;
   private static final long LOOK_MS = 1000;
 
+  private record Marked(int version, String query) {}
+
   private final KafkaSettings kafka;
   private final TopicNames topics;
   private final JobHistoryFollower history;
   private final CompletableFuture<Void> tried = new CompletableFuture<>();
   private final Queue<MisreadMark> unsaved = new ArrayDeque<>();
 
-  /** When marks may be judged again, by the machine's clock. */
-  private final Map<MisreadMark, Long> dueMs = new HashMap<>();
+  /** When each may be judged again, by the machine's clock. */
+  private final Map<Marked, Long> dueMs = new HashMap<>();
 
   private boolean hasSearched;
   private final long startedMs = System.currentTimeMillis();
@@ -103,32 +105,22 @@ final class MisreadMarker implements WorkerThread.Task {
     JobHistory known = history.get();
     MisreadSearch search = search(known);
     for (MisreadMark mark : known.marks()) {
-      if (mark.standsAmong(history.get().marks())
-          && dueMs.getOrDefault(mark, 0L) <= System.currentTimeMillis()
-          && mark.ofVersion() < known.versions().size()
-          && judgesUpTo.test(known.versions().get(mark.ofVersion()).firstWindowMs())) {
-        judge(mark, search);
+      var marked = new Marked(mark.ofVersion(), mark.query());
+      if (known.marksOf(marked.version, marked.query).stream().noneMatch(MisreadMark::harmless)
+          && dueMs.getOrDefault(marked, 0L) <= System.currentTimeMillis()
+          && marked.version < known.versions().size()
+          && judgesUpTo.test(known.versions().get(marked.version).firstWindowMs())) {
+        try {
+          unsaved.addAll(
+              search.findHarmless(known.versions().get(marked.version - 1), marked.query));
+          dueMs.put(marked, Long.MAX_VALUE);
+        } catch (SetupException e) {
+          LOG.info("Whether any event joined a misread row cannot be told yet. {}", e.getMessage());
+          long nowMs = System.currentTimeMillis();
+          dueMs.put(marked, nowMs + Math.max(RETRY_MS, nowMs - startedMs));
+        }
         save();
       }
-    }
-  }
-
-  private void judge(MisreadMark mark, MisreadSearch search) {
-    try {
-      if (search.isHarmless(mark)) {
-        LOG.info(
-            "Results of query {} in version {} are believed again: no event joined the misread rows",
-            mark.query(),
-            mark.ofVersion());
-        unsaved.add(mark.asHarmless());
-      }
-      dueMs.put(mark, Long.MAX_VALUE);
-    } catch (SetupException | KafkaException e) {
-      LOG.info(
-          "The input does not show whether any event joined a misread row. {}", e.getMessage());
-      dueMs.put(
-          mark,
-          System.currentTimeMillis() + Math.max(RETRY_MS, System.currentTimeMillis() - startedMs));
     }
   }
 

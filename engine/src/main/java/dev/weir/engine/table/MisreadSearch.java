@@ -8,12 +8,10 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.MisreadMark;
 import dev.weir.engine.SchemaArchive;
-import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.Misreadings;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.table.FollowedTable;
-import dev.weir.query.table.RowWatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +56,7 @@ public final class MisreadSearch {
                 .anyMatch(
                     known ->
                         known.cause() == mark.cause()
+                            && !known.harmless()
                             && known.fromMs() <= mark.fromMs()
                             && known.toMs() >= mark.toMs()));
     return marks;
@@ -108,44 +107,50 @@ public final class MisreadSearch {
   }
 
   /**
-   * Whether the input shows that no event of a mark's version looked for a row that may be wrong.
-   * That version must have ended. It reads on one thread, up to the first such event.
+   * Marks the windows of a query in which the input shows that no event looked for a row that may
+   * be wrong. The version must have ended.
    *
-   * @throws SetupException if the input cannot be read whole
+   * @throws SetupException if the input cannot be read for now
    */
-  public boolean isHarmless(MisreadMark mark) {
-    JobManifest version = history.versions().get(mark.ofVersion() - 1);
+  public List<MisreadMark> findHarmless(JobManifest version, String queryName) {
     Job job = history.job(version);
-    Query query = job.query(mark.query());
+    Query query = job.query(queryName);
+    List<MisreadMark> marks =
+        history.marksOf(version.jobVersion(), queryName).stream()
+            .filter(mark -> mark.cause() == Misreading.WRONG_ROW)
+            .toList();
     // Without all of its evidence, there is no telling which rows a mark was about.
-    var wrong =
-        wrongSpans(job, query).filter(span -> markOf(version, query, span).equals(mark)).findAny();
-    if (wrong.isEmpty()) {
-      return false;
+    if (marks.isEmpty()
+        || !wrongSpans(job, query)
+            .map(span -> markOf(version, query, span))
+            .toList()
+            .containsAll(marks)) {
+      return List.of();
     }
-    Map<FollowedTable, PastRows> past = new HashMap<>();
-    var watch =
-        new RowWatch(
-            FollowedTable.joinedBy(job, query).stream()
-                .collect(Collectors.toMap(table -> table, table -> audit(table).suspects())),
-            (table, paneMs) ->
-                past.computeIfAbsent(table, any -> new PastRows(kafka, table, () -> 0))
-                    .require(paneMs));
+    long markedFromMs = marks.stream().mapToLong(MisreadMark::fromMs).min().orElseThrow();
+    long markedToMs = marks.stream().mapToLong(MisreadMark::toMs).max().orElseThrow();
+    long reachMs = reachMs(query);
     long fromMs =
         Math.max(
-            wrong.get().fromMs(),
-            Math.max(history.first().firstWindowMs(), version.firstWindowMs() - reachMs(query)));
-    long toMs = Math.min(wrong.get().toMs(), history.endMs(version));
-    for (long atMs = history.jobAt(fromMs).windowOf(fromMs); atMs < toMs && !watch.hasSeenOne(); ) {
-      Job then = history.jobAt(atMs);
-      long untilMs =
-          Math.min(
-              history.endMs(history.at(atMs)), then.windowOf(toMs - 1) + then.windowLengthMs());
-      new TimeRangeRecount(kafka, history, query, atMs, untilMs)
-          .decodeBy(watch.over(job), watch::hasSeenOne);
-      atMs = untilMs;
-    }
-    return !watch.hasSeenOne();
+            history.first().firstWindowMs(),
+            Math.max(markedFromMs, version.firstWindowMs()) - reachMs);
+    long toMs = Math.min(markedToMs, history.endMs(version) - reachMs) + reachMs;
+    var suspects =
+        FollowedTable.joinedBy(job, query).stream()
+            .collect(Collectors.toMap(table -> table, table -> audit(table).suspects()));
+    return new UnharmedPanes(kafka, history, job, query, suspects)
+        .within(fromMs, toMs).stream()
+            .map(
+                panes ->
+                    new MisreadMark(
+                        Misreading.WRONG_ROW.name(),
+                        version.jobVersion(),
+                        queryName,
+                        panes.fromMs() <= fromMs ? markedFromMs : panes.fromMs() + reachMs,
+                        panes.toMs() >= toMs ? markedToMs : panes.toMs() - reachMs,
+                        /* harmless= */ true))
+            .filter(mark -> mark.fromMs() < mark.toMs())
+            .toList();
   }
 
   private Stream<String> schemasAt(String registry) {

@@ -143,6 +143,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
         .filter(
             mark ->
                 mark.cause() == Misreading.WRONG_ROW
+                    && !mark.harmless()
                     && mark.ofVersion() == version.jobVersion()
                     && mark.overlaps(paneMs, paneMs + 1))
         .flatMap(

@@ -153,6 +153,21 @@ class HistoryAuditTest {
         .matches(span -> span.fromMs() <= changedMs + 20 && span.toMs() == settledMs + 1);
   }
 
+  /** The two sites have the same history and the same topic, so no audit can tell them apart. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{'id':null,'owner':'zeta'}", "{'id':'7','owner':'zeta'}"})
+  void aMisreadRecordThatIsGoneLooksLikeOneThatWasReadRightly(String value) {
+    site.settle();
+    site.topic.write("7", value, site.nowMs);
+    copyAsRow7();
+    site.settle();
+    site.put("7", "7", "acme");
+    site.settle();
+    site.topic.compact(site.nowMs);
+
+    assertThat(site.auditAsOlderBuilds()).isEmpty();
+  }
+
   private void misreadRow7() {
     site.topic.write("7", "{'id':null,'owner':'zeta'}", site.nowMs);
     copyAsRow7();

@@ -136,8 +136,7 @@ final class QueryResultHistory {
                             || (mark.ofVersion() == jobVersion - 1
                                 && fromMs < Math.min(toMs, firstWindowMs)))
                         && mark.query().equals(query.name())
-                        && mark.overlaps(fromMs, toMs)
-                        && mark.standsAmong(marks.get()));
+                        && mark.standsIn(fromMs, toMs, marks.get()));
   }
 
   QueryMeaning meaning() {

@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs that read several topics, on real processes. */
 class SourcesIT {
@@ -320,9 +319,6 @@ class SourcesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: TABLES-23, results wait until a new partition has its number",
-      withExceptions = AssertionError.class)
   void resultsGoOnWhileTheJobTopicRefusesToNumberANewPartition() throws Exception {
     try (Site site = new Site(folder, "2s", example())) {
       site.createInput(1, "LogAppendTime");
@@ -345,6 +341,53 @@ class SourcesIT {
       assertThat(site.results(site.topics().results()))
           .anyMatch(record -> record.json().get("window_start").asLong() >= startMs);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LogAppendTime", "CreateTime"})
+  void aPartitionWithoutANumberIsMissingUntilItHasOneAndIsThenRecounted(String stamps)
+      throws Exception {
+    try (Site site = new Site(folder, "2s", example())) {
+      site.createInput(1, stamps);
+      createClicks(1, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      limitJobTopicTo(site, 10);
+      admin.createPartitions(Map.of(site.input(), NewPartitions.increaseTo(2))).all().get();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> node.output().contains("The input's new partitions"));
+      for (int turn = 0; turn < 2; turn++) {
+        send(site, 2, 1);
+        long sentMs = System.currentTimeMillis();
+        await()
+            .atMost(Site.PATIENCE)
+            .untilAsserted(
+                () ->
+                    assertThat(site.results(site.topics().results()))
+                        .map(record -> record.json())
+                        .filteredOn(
+                            json ->
+                                json.get("window_start").asLong() > sentMs
+                                    && json.path("kind").asText().equals("window"))
+                        .isNotEmpty()
+                        .allMatch(
+                            json -> json.path("reasons").toString().contains("missing_input")));
+      }
+
+      limitJobTopicTo(site, 1 << 20);
+      awaitExactSpend(site);
+    }
+  }
+
+  private void limitJobTopicTo(Site site, int bytes) throws Exception {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, site.topics().job());
+    var limit = new ConfigEntry("max.message.bytes", Integer.toString(bytes));
+    admin
+        .incrementalAlterConfigs(
+            Map.of(topic, List.of(new AlterConfigOp(limit, AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
   }
 
   /** Waits until the exact results and recounts of the query of wins have all that was sent. */

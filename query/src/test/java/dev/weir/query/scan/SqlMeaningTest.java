@@ -20,12 +20,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Names have SQL's scopes, and one source changes nothing about another's events. */
 class SqlMeaningTest {
@@ -294,16 +294,18 @@ class SqlMeaningTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: SOURCES-2, a shorter key and a query that reads past it",
-      withExceptions = AssertionError.class)
-  void anInvalidEventCountsByAShorterKeyThoughTheQueryReadsTheLongerOnesField() {
+  @ParameterizedTest
+  @ValueSource(strings = {"g", "g|r"})
+  void anInvalidEventCountsByAShorterKeyThoughTheQueryReadsTheLongerOnesField(String key) {
+    String filters =
+        Stream.of("r = 'eu'", "r <> 'us'", "r = 'us' OR g = 'a'", "r IS NULL")
+            .map(", COUNT(*) FILTER (WHERE %s)"::formatted)
+            .collect(Collectors.joining());
     Job job =
         job(
-            KEYED.formatted("g|r"),
-            "SELECT g, COUNT(*), COUNT(*) FILTER (WHERE r = 'eu') FROM wins GROUP BY W, g");
-    assertAnswers(job, "a=3,2", 1, "a={'g':'a','r':'eu'} a={'g':'a','r':'eu'} a={", "");
+            KEYED.formatted(key),
+            "SELECT g, COUNT(*), SUM(cost)%s FROM wins GROUP BY W, g".formatted(filters));
+    assertAnswers(job, "a=3,10,1,1,3,2", 3, KEYED_WINS, "");
   }
 
   @ParameterizedTest

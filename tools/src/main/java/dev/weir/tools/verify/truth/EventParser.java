@@ -262,7 +262,12 @@ public final class EventParser {
             || !job.keyGivesStratum()
             || lacksTime
             || keyFields.stream()
-                .anyMatch(f -> fromKey[f] == null && readByQuery.get(query.name()).get(f))
+                .anyMatch(
+                    f ->
+                        fromKey[f] == null
+                            && (job.rules() == JobFileRules.CURRENT
+                                ? query.groupBy().contains(f)
+                                : readByQuery.get(query.name()).get(f)))
         ? ParsedEvent.NOTHING
         : new ParsedEvent(Arrays.asList(fromKey), false);
   }
