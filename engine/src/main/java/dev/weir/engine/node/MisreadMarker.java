@@ -6,7 +6,9 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.MisreadMark;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.engine.table.MisreadSearch;
+import dev.weir.engine.table.RowsGoneException;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -112,7 +114,10 @@ final class MisreadMarker implements WorkerThread.Task {
           && judgesUpTo.test(known.versions().get(marked.version).firstWindowMs())) {
         try {
           unsaved.addAll(
-              search.findHarmless(known.versions().get(marked.version - 1), marked.query));
+              search.findHarmless(
+                  known.versions().get(marked.version - 1),
+                  marked.query,
+                  inputOf(known, marked.query)));
           dueMs.put(marked, Long.MAX_VALUE);
         } catch (SetupException e) {
           LOG.info("Whether any event joined a misread row cannot be told yet. {}", e.getMessage());
@@ -122,6 +127,21 @@ final class MisreadMarker implements WorkerThread.Task {
         save();
       }
     }
+  }
+
+  private MisreadSearch.Input inputOf(JobHistory known, String query) {
+    return (job, panes, hasEnough) -> {
+      try {
+        new TimeRangeRecount(kafka, known, job.query(query), panes.fromMs(), panes.toMs())
+            .decodeBy(job, hasEnough);
+        return true;
+      } catch (SetupException e) {
+        if (e instanceof TimeRangeRecount.Refusal || e.getCause() instanceof RowsGoneException) {
+          return false;
+        }
+        throw e;
+      }
+    };
   }
 
   private void save() {

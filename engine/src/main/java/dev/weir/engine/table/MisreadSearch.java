@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +26,13 @@ import java.util.stream.Stream;
  * in the schemas that it has kept. Only versions from before format 5 can have any.
  */
 public final class MisreadSearch {
+
+  /** A query's past input. */
+  public interface Input {
+
+    /** Decodes some panes of one version until told to stop. False if they are no longer whole. */
+    boolean decode(Job by, HistoryAudit.Span panes, BooleanSupplier hasEnough);
+  }
 
   private final KafkaSettings kafka;
   private final JobHistory history;
@@ -112,7 +120,7 @@ public final class MisreadSearch {
    *
    * @throws SetupException if the input cannot be read for now
    */
-  public List<MisreadMark> findHarmless(JobManifest version, String queryName) {
+  public List<MisreadMark> findHarmless(JobManifest version, String queryName, Input input) {
     Job job = history.job(version);
     Query query = job.query(queryName);
     List<MisreadMark> marks =
@@ -138,7 +146,7 @@ public final class MisreadSearch {
     var suspects =
         FollowedTable.joinedBy(job, query).stream()
             .collect(Collectors.toMap(table -> table, table -> audit(table).suspects()));
-    return new UnharmedPanes(kafka, history, job, query, suspects)
+    return new UnharmedPanes(kafka, history, job, input, suspects)
         .within(fromMs, toMs).stream()
             .map(
                 panes ->

@@ -1,10 +1,7 @@
 package dev.weir.engine.table;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
-import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowWatch;
@@ -28,7 +25,7 @@ final class UnharmedPanes {
   private final KafkaSettings kafka;
   private final JobHistory history;
   private final Job job;
-  private final Query query;
+  private final MisreadSearch.Input input;
   private final Map<FollowedTable, TableRows> suspects;
   private final Map<FollowedTable, PastRows> past = new HashMap<>();
 
@@ -36,12 +33,12 @@ final class UnharmedPanes {
       KafkaSettings kafka,
       JobHistory history,
       Job job,
-      Query query,
+      MisreadSearch.Input input,
       Map<FollowedTable, TableRows> suspects) {
     this.kafka = kafka;
     this.history = history;
     this.job = job;
-    this.query = query;
+    this.input = input;
     this.suspects = suspects;
   }
 
@@ -86,19 +83,14 @@ final class UnharmedPanes {
             (table, paneMs) ->
                 past.computeIfAbsent(table, any -> new PastRows(kafka, table, () -> 0))
                     .require(paneMs));
-    try {
-      for (long atMs = panes.fromMs(); atMs < panes.toMs() && !watch.hasSeenOne(); ) {
-        long untilMs = Math.min(history.endMs(history.at(atMs)), panes.toMs());
-        new TimeRangeRecount(kafka, history, query, atMs, untilMs)
-            .decodeBy(watch.over(job), watch::hasSeenOne);
-        atMs = untilMs;
-      }
-      return !watch.hasSeenOne();
-    } catch (SetupException e) {
-      if (e instanceof TimeRangeRecount.Refusal || e.getCause() instanceof RowsGoneException) {
+    for (long atMs = panes.fromMs(); atMs < panes.toMs(); ) {
+      var part =
+          new HistoryAudit.Span(atMs, Math.min(history.endMs(history.at(atMs)), panes.toMs()));
+      if (!input.decode(watch.over(job), part, watch::hasSeenOne) || watch.hasSeenOne()) {
         return false;
       }
-      throw e;
+      atMs = part.toMs();
     }
+    return true;
   }
 }
