@@ -219,7 +219,7 @@ public final class Composer {
     return ofRecounts
         && hasRecounts()
         && query.closeMs(nextPaneMs) > nextPaneMs
-        && demand.wants(nextPaneMs, true);
+        && (demand.wants(nextPaneMs, true) || LeadOut.isDeferredBy(versions.at(nextPaneMs)));
   }
 
   /**
