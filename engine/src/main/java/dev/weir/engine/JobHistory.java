@@ -330,11 +330,23 @@ public final class JobHistory {
     return jobAt(timeMs - 1).windowOf(timeMs - 1);
   }
 
-  /** The job by which a composed window is written, which knows if any of its panes is misread. */
-  public Job jobFor(ComposedWindow window) {
+  /**
+   * The version that composed a window which is published with the pane that ends at a time. If its
+   * query was removed before then, that is the last to have had it.
+   */
+  public JobManifest composerOf(ComposedWindow window, long paneEndMs) {
+    int index = versions.indexOf(at(window.endMs() - 1));
+    while (index < versions.indexOf(at(paneEndMs - 1))
+        && outline(versions.get(index + 1)).composes(window.query())) {
+      index++;
+    }
+    return versions.get(index);
+  }
+
+  /** The job by which a version writes a window, which knows if any of its panes is misread. */
+  public Job jobFor(ComposedWindow window, JobManifest last) {
     long earlinessMs = window.composition().eventTime().map(time -> time.earlinessMs()).orElse(0L);
     int first = versions.indexOf(at(window.result().windowMs() - earlinessMs));
-    JobManifest last = at(window.closeMs() - 1);
     boolean isMisread =
         versions.subList(first, versions.indexOf(last) + 1).stream()
             .anyMatch(version -> outline(version).isMisread(window.composition().stated()));

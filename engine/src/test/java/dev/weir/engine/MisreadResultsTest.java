@@ -98,7 +98,10 @@ class MisreadResultsTest {
             InvalidNearby.NONE,
             Optional.empty());
 
-    byte[] record = ResultParts.composed(history.jobFor(window), window, false).get(0);
+    byte[] record =
+        ResultParts.composed(
+                history.jobFor(window, history.composerOf(window, window.closeMs())), window, false)
+            .get(0);
 
     assertThat(new String(record, UTF_8).contains("\"misread\"")).isEqualTo(isMisread);
   }

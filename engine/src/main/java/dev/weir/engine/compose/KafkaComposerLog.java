@@ -360,7 +360,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     Future<RecordMetadata> last = writer.send(ledger.stateRecord(state.toBytes()));
 
     for (ComposedWindow window : windows) {
-      Job job = context.history().get().jobFor(window);
+      JobManifest own = context.history().get().composerOf(window, state.closedMs());
+      Job job = context.history().get().jobFor(window, own);
       List<byte[]> records =
           topics.ofRecounts()
               ? ResultParts.composedRecount(job, window)
@@ -372,8 +373,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
                       new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, value))
               .toList();
       var closing = outputs.get(outputs.size() - 1);
-      JobIdHeader.mark(closing, version.id()).headers().add(LEDGER_HEADER, state.toBytes());
-      outputs.forEach(output -> JobVersionHeader.mark(output, version.jobVersion()));
+      JobIdHeader.mark(closing, own.id()).headers().add(LEDGER_HEADER, state.toBytes());
+      outputs.forEach(output -> JobVersionHeader.mark(output, own.jobVersion()));
       sendRows(outputs.subList(0, outputs.size() - 1));
       last = receipts.send(closing, unmarkedDueMs(window, state));
     }

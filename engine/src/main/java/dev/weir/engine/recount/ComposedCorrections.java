@@ -95,13 +95,13 @@ final class ComposedCorrections {
     panes
         .pane(
             correction.version(), correction.query(), correction.nextPaneMs(), correction.untilMs())
-        .ifPresent(pane -> correction.add(pane).forEach(this::publish));
+        .ifPresent(pane -> correction.add(pane).forEach(window -> publish(window, correction)));
   }
 
-  private void publish(ComposedWindow window) {
+  private void publish(ComposedWindow window, Correction correction) {
     Optional<UnrecountableReason> obstacle = window.unrecountable();
     if (obstacle.isEmpty()) {
-      log.correct(window);
+      log.correct(window, correction.version().firstMs());
     } else {
       LOG.warn(
           "The window of {} that ends at {} cannot take in its stragglers, so totals over it stay open: {}",

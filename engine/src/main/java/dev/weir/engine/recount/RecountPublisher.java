@@ -402,10 +402,10 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /** Writes a composed window that has taken in its stragglers. */
-  void correct(ComposedWindow window) {
+  void correct(ComposedWindow window, long versionMs) {
     JobHistory history = context.history().get();
-    JobManifest version = history.at(window.closeMs() - 1);
-    Records records = ResultParts.composed(history.jobFor(window), window, false)::forEach;
+    JobManifest version = history.at(versionMs);
+    Records records = ResultParts.composed(history.jobFor(window, version), window, false)::forEach;
     writer.begin();
     sendAll(records, topics.corrections(), 0, version);
     writer.commit();

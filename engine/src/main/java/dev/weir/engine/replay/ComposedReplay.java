@@ -166,7 +166,9 @@ final class ComposedReplay {
             startMs,
             0,
             ResultJson.composed(
-                history.jobFor(window), ledger.asFlagged(window), ledger.marksLate(window)));
+                history.jobFor(window, history.composerOf(window, ledger.closedMs())),
+                ledger.asFlagged(window),
+                ledger.marksLate(window)));
       }
     }
   }

@@ -124,6 +124,38 @@ class ChangedLatenessIT {
     }
   }
 
+  @Test
+  void soItIsBesideAnotherComposedQueryAndByItsOwnFields() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB.replace("lateness: 9s", "lateness: 20s"));
+        var producer = Impressions.producer(Map.of("linger.ms", 0))) {
+      site.createInput(1, "LogAppendTime");
+      site.startNodeOn(port, "--start", System.currentTimeMillis() - 60_000);
+      site.awaitWindows(all -> !all.isEmpty());
+      String other =
+          site.jobText()
+              .replace("sales:", "other:")
+              .replace("shop", "till")
+              .replace("AS n", "AS recent")
+              .replace("TUMBLE(sold, ", "HOP(INTERVAL '2' SECOND, ")
+              .replaceAll("(lateness|earliness): .*\n", "");
+      Site.succeed(site.start("apply", "--force", "--job", site.write("other.yaml", other)));
+      long changeMs =
+          JobHistory.read(site.kafka(), site.topics()).orElseThrow().latest().firstWindowMs();
+      await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > changeMs + 1000);
+      String sale =
+          "{\"shop\":\"a\",\"till\":\"b\",\"sold\":%d}".formatted(changeMs - changeMs % 4000 - 1);
+      producer.send(new ProducerRecord<>(site.input(), sale)).get();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> Impressions.total(site.results(site.topics().recounts()), "n") == 1);
+
+      assertThat(site.results(site.topics().recounts()))
+          .anyMatch(record -> record.text().contains("\"shop\":\"a\""));
+      site.verify();
+    }
+  }
+
   private void sendUntil(Site site, Producer<String, String> producer, Callable<Boolean> isDone) {
     await()
         .atMost(Site.PATIENCE)
