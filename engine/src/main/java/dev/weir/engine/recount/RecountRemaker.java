@@ -144,6 +144,6 @@ public final class RecountRemaker {
     return closed.stream()
         .filter(made -> made.endMs() == window.endMs() && made.unrecountable().isEmpty())
         .findAny()
-        .map(made -> ResultJson.composedRecount(history.jobFor(made), made));
+        .map(made -> ResultJson.composedRecount(history.jobFor(made, version), made));
   }
 }
