@@ -88,6 +88,7 @@ public final class PartitionCuts {
     boolean isSame =
         offset == last.offset()
             && earlierCount > 0
+            && doubtWithin(earlierCount).equals(doubt)
             && !followsLoss
             && !last.followsLoss()
             && doubt.equals(last.doubt())
@@ -166,7 +167,25 @@ public final class PartitionCuts {
 
   /** How far a boundary's cut may be from where the log then ended. */
   public CutDoubt doubtAt(long boundaryMs) {
-    return offsetAt(boundaryMs).isPresent() ? entryAt(boundaryMs).doubt() : CutDoubt.UNKNOWN;
+    if (offsetAt(boundaryMs).isEmpty()) {
+      return CutDoubt.UNKNOWN;
+    }
+    int index = firstWhere(entry -> entry.untilMs() >= boundaryMs);
+    return get(index).untilMs() == boundaryMs ? get(index).doubt() : doubtWithin(index);
+  }
+
+  /**
+   * The same for the boundaries between an entry and the one before. A node that had not heard of a
+   * change to the job may have passed some by, and the end that it read later says little of them.
+   */
+  private CutDoubt doubtWithin(int index) {
+    Entry cut = get(index);
+    if (cut.byTimestamps() || cut.followsLoss()) {
+      return cut.doubt();
+    }
+    Entry previous = get(index - 1);
+    long since = cut.offset() - previous.offset() + previous.doubt().before();
+    return since > cut.doubt().before() ? new CutDoubt(since, cut.doubt().after()) : cut.doubt();
   }
 
   /** Whether the end was read near a boundary. */

@@ -26,6 +26,17 @@ class AcceptedCutsTest {
   }
 
   @Test
+  void anEndThatWasReadSaysNothingOfABoundaryThatItsWriterDidNotKnow() {
+    AcceptedCuts table = table(read(0, 3), read(1, 10), read(2, 10), read(3, 10));
+    long halfMs = (window(1) - window(0)) / 2;
+
+    assertThat(table.doubtAt(window(0) + halfMs)).isEqualTo(new CutDoubt(7, 0));
+    assertThat(List.of(window(1), window(1) + halfMs, window(2), window(3)))
+        .map(table::doubtAt)
+        .containsOnly(CutDoubt.NONE);
+  }
+
+  @Test
   void aCutNeverLiesBeforeTheOneBefore() {
     AcceptedCuts table = table(read(0, 0), read(1, 10), read(2, 7));
 
