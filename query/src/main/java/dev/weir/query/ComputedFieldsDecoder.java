@@ -191,9 +191,25 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
           failed = field;
           problem = InvalidEventMessages.uncomputable(fields.get(field));
         }
-      }
+            }
+    }
+    if (into.hasBadFields()) {
+      markUnknown(into);
     }
     return problem;
+  }
+
+  /** What failed says nothing of the event, even if it is not needed. Nor does what rests on it. */
+  private void markUnknown(Event into) {
+    for (int field = first; field < values.length; field++) {
+      boolean isKnown = failures[field] == null;
+      for (int input : inputs[field]) {
+        isKnown &= input < first || into.isKnown(input);
+      }
+      if (!isKnown) {
+        into.markUnknown(field);
+      }
+    }
   }
 
   private boolean hasBadInput(int field, Event event) {

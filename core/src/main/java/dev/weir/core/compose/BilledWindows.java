@@ -124,7 +124,7 @@ final class BilledWindows {
         int field = formula.get().timeField();
         boolean isGood =
             field == EventTimeSlotFormula.RECORD_TIME
-                || (event.hasBadFields() && !event.isBad(field));
+                || event.isKnown(field);
         long wildFromMs = paneMs + reading.job().windowLengthMs() + formula.get().earlinessMs();
         return invalidTiming(
             paneMs, isGood ? timeOf(field, event, record) : OptionalLong.empty(), wildFromMs);

@@ -20,6 +20,7 @@ public final class Event {
   private final int[] starts;
   private final int[] lengths;
   private final boolean[] bad;
+ private final boolean[] unknown;
   private boolean hasBadFields;
 
   public Event(int fields) {
@@ -28,6 +29,7 @@ public final class Event {
     starts = new int[fields];
     lengths = new int[fields];
     bad = new boolean[fields];
+ unknown = new boolean[fields];
     clear();
   }
 
@@ -40,13 +42,24 @@ public final class Event {
 
   /** Notes that a field is missing, illegal or uncomputable in a value that is well formed. */
   public void markBad(int field) {
-    bad[field] = hasBadFields = true;
+    bad[field] = unknown[field] = hasBadFields = true;
+  }
+
+  /** Notes that a field of an event with bad ones is not bad itself, but holds only a stand-in. */
+  public void markUnknown(int field) {
+    unknown[field] = hasBadFields;
+  }
+
+  /** After a decode that gave a reason: whether a field has its true value all the same. */
+  public boolean isKnown(int field) {
+    return hasBadFields && !unknown[field];
   }
 
   /** Every decode that may mark a field begins with this. */
   public void forgetBadFields() {
     if (hasBadFields) {
       Arrays.fill(bad, false);
+Arrays.fill(unknown, false);
       hasBadFields = false;
     }
   }

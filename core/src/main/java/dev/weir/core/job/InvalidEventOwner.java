@@ -36,7 +36,7 @@ public final class InvalidEventOwner {
   public void take(Event event, Event key) {
     values.copy(allFields, event);
     for (int field : allFields) {
-      known.set(field, event.hasBadFields() && !event.isBad(field));
+      known.set(field, event.isKnown(field));
     }
     if (key != null) {
       for (int field : stratumFields) {

@@ -1,5 +1,6 @@
 package dev.weir.query.table;
 
+import dev.weir.core.job.InvalidEventOwner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -303,6 +304,21 @@ class FollowedTableTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WHERE owner = 'ann'", "WHERE UPPER(owner) LIKE 'A%'", "WHERE budget + 1 > 5"})
+  void anEventWhoseRowIsUnknownCountsAgainstTheTolerance(String where) {
+    Job joining = JobFile.parse(JOB.replace("GROUP BY", where + " GROUP BY"));
+    rows.apply(List.of(new RowChange(bytes("7"), parser.lost(bytes("7"), null), 0)));
+    var owner = new InvalidEventOwner(joining, joining.queries().get(0));
+    Event event = new Event(joining.fields().size());
+
+    assertThat(decode(joining, 0, rows, "7", 0, event)).isNotNull();
+    owner.take(event, null);
+
+    assertThat(owner.mayBeSelected()).isTrue();
+    assertThat(owner.hasGroup()).isFalse();
+  }
+
   private static boolean countsByKey(String text) {
     Job job = JobFile.parse(text);
     Event event = new Event(job.fields().size());
@@ -423,19 +439,23 @@ class FollowedTableTest {
 
   private static String ownerOf(
       Job job, int source, TableRows among, String campaign, long paneMs) {
+    Event event = new Event(job.fields().size());
+    if (decode(job, source, among, campaign, paneMs, event) != null) {
+      return "invalid";
+    }
+    var query = job.queries().get(0);
+    return query.where().test(event) ? event.text(query.groupBy().get(0)) : "no row";
+  }
+
+  private static String decode(Job job, int source, TableRows among, String campaign, long paneMs, Event event) {
     RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), (any, ms) -> among);
     try (offer) {
       Decoder decoder = Decoders.of(job);
       decoder.beginSource(source);
       decoder.beginBatch(paneMs, null);
       byte[] value = bytes("{'campaign':'" + campaign + "'}");
-      Event event = new Event(job.fields().size());
       byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
-      if (decoder.decode(padded, 0, value.length, event) != null) {
-        return "invalid";
-      }
-      var query = job.queries().get(0);
-      return query.where().test(event) ? event.text(query.groupBy().get(0)) : "no row";
+ return decoder.decode(padded, 0, value.length, event);
     }
   }
 }
