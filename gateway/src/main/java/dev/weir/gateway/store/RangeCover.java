@@ -79,13 +79,13 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
           !periods().isOld(dayMs)
               && !periods().held().subMap(dayMs, dayMs + SavedPeriod.DAY_MS).isEmpty();
       Optional<WholePeriod> day = !isAtHand ? wholeDay(dayMs, fits) : Optional.empty();
-      if (day.isPresent()) {
-        plan.wholes.add(day.get());
+      day.ifPresent(plan.wholes::add);
+      long restMs = day.map(WholePeriod::endMs).orElse(Math.max(fromMs, dayMs));
+      long endMs = Math.min(toMs, dayMs + SavedPeriod.DAY_MS);
+      if (restMs >= endMs) {
         continue;
       }
-      for (QuarterSummary quarter :
-          periods()
-              .summaries(Math.max(fromMs, dayMs), Math.min(toMs, dayMs + SavedPeriod.DAY_MS))) {
+      for (QuarterSummary quarter : periods().summaries(restMs, endMs)) {
         Optional.of(quarter)
             .filter(fits)
             .flatMap(this::wholeQuarter)
@@ -97,16 +97,18 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
     return plan;
   }
 
-  private Optional<WholePeriod> wholeDay(long dayMs, Predicate<QuarterSummary> fits) {
+  /** As much of a day as was saved in one piece, if all of that fits. */
+  Optional<WholePeriod> wholeDay(long dayMs, Predicate<QuarterSummary> fits) {
     List<QuarterSummary> quarters = periods().summaries(dayMs, dayMs + SavedPeriod.DAY_MS);
     return periods()
         .saved()
         .day(dayMs, quarters)
-        .filter(day -> quarters.stream().allMatch(fits))
+        .filter(
+            day -> quarters.stream().filter(each -> each.startMs() < day.dayEndMs()).allMatch(fits))
         .map(
             day ->
                 new WholePeriod(
-                    new WholePeriod.Id(dayMs, SavedPeriod.DAY_MS, day.progress()),
+                    new WholePeriod.Id(dayMs, day.dayEndMs() - dayMs, day.progress()),
                     true,
                     null,
                     day));

@@ -56,6 +56,12 @@ public final class RollupWriter {
 
   private record Day(TotalsRules rules, long startMs) {}
 
+  /**
+   * @param savedToMs where its rollup ends so far
+   * @param pieces those of its new rollup, which ends at {@code endMs}, if it needs one
+   */
+  private record DayToSave(Day day, long savedToMs, List<WholePeriod> pieces, long endMs) {}
+
   private final ResultStore store;
   private final RollupLog log;
   private final Map<Day, Long> triedAtMs = new HashMap<>();
@@ -223,41 +229,43 @@ public final class RollupWriter {
 
   /** Saves one day that is due, the newest first, and says whether there was one. */
   public boolean saveNextDay() {
-    Map.Entry<Day, List<WholePeriod>> next = nextDay();
+    DayToSave next = nextDay();
     if (next == null) {
       return false;
     }
     try {
-      save(next.getKey(), next.getValue());
+      if (!next.pieces.isEmpty()) {
+        save(next.day, next.pieces, next.endMs);
+      }
+      keepQuartersOf(next.day, next.endMs);
     } catch (UnanswerableException e) {
       if (e.why() == UnanswerableException.Why.TOO_LARGE) {
-        keepQuartersOf(next.getKey());
+        keepQuartersOf(next.day, next.savedToMs);
       } else {
         LOG.warn(
             "There is no rollup of the day from {}: {}",
-            Instant.ofEpochMilli(next.getKey().startMs),
+            Instant.ofEpochMilli(next.day.startMs),
             e.getMessage());
       }
     } catch (KafkaException ofAll) {
       throw ofAll;
     } catch (RuntimeException e) {
-      LOG.error("The day from {} is not saved yet", Instant.ofEpochMilli(next.getKey().startMs), e);
+      LOG.error("The day from {} is not saved yet", Instant.ofEpochMilli(next.day.startMs), e);
     }
-    triedAtMs.put(next.getKey(), nowMs());
+    triedAtMs.put(next.day, nowMs());
     return true;
   }
 
   /**
-   * Copies the quarters of a day that is too large to add up to where days are kept, so that its
-   * totals last as long as any.
+   * Copies the quarters that a day's rollup lacks to where days are kept, so that their totals last
+   * as long as any.
    */
-  private void keepQuartersOf(Day day) {
+  private void keepQuartersOf(Day day, long fromMs) {
     List<SavedPeriod> quarters;
     synchronized (store) {
       SavedPeriods saved = store.catalog().history(day.rules.key()).orElseThrow().periods().saved();
       quarters =
-          List.copyOf(
-              saved.quarters().subMap(day.startMs, day.startMs + SavedPeriod.DAY_MS).values());
+          List.copyOf(saved.quarters().subMap(fromMs, day.startMs + SavedPeriod.DAY_MS).values());
     }
     quarters.stream().filter(quarter -> !quarter.lastsAsADay()).forEach(this::keep);
   }
@@ -279,7 +287,7 @@ public final class RollupWriter {
   }
 
   /** It takes the lock for one day at a time, since there are hundreds. */
-  private Map.Entry<Day, List<WholePeriod>> nextDay() {
+  private DayToSave nextDay() {
     List<QueryResultHistory> histories;
     synchronized (store) {
       histories = store.catalog().totalled();
@@ -288,10 +296,9 @@ public final class RollupWriter {
       for (long dayMs = dayBefore(history, Long.MAX_VALUE);
           dayMs >= 0;
           dayMs = dayBefore(history, dayMs)) {
-        Day day = new Day(history.rules(), dayMs);
-        List<WholePeriod> quarters = quartersIfDue(history, day);
-        if (!quarters.isEmpty()) {
-          return Map.entry(day, quarters);
+        Optional<DayToSave> due = ifDue(history, new Day(history.rules(), dayMs));
+        if (due.isPresent()) {
+          return due.get();
         }
       }
     }
@@ -306,22 +313,35 @@ public final class RollupWriter {
     }
   }
 
-  private List<WholePeriod> quartersIfDue(QueryResultHistory history, Day day) {
+  /**
+   * A day's rollup grows by the quarters that it lacks, since those that it has may be gone. It
+   * leaves out a last quarter that may get more windows, as when a job resumes.
+   */
+  private Optional<DayToSave> ifDue(QueryResultHistory history, Day day) {
     synchronized (store) {
       DaySums periods = history.periods();
-      long endMs = day.startMs + SavedPeriod.DAY_MS;
-      List<QuarterSummary> summaries = periods.summaries(day.startMs, endMs);
-      if (!(isFinishing || periods.hasPassed(endMs))
-          || periods.saved().day(day.startMs, summaries).isPresent()
-          || periods.saved().allLastAsADay(summaries)) {
-        return List.of();
+      long midnightMs = day.startMs + SavedPeriod.DAY_MS;
+      if (!(isFinishing || periods.hasPassed(midnightMs))
+          || triedAtMs.getOrDefault(day, Long.MIN_VALUE) > nowMs() - DAY_PAUSE_MS) {
+        return Optional.empty();
       }
+      Optional<WholePeriod> soFar = history.cover().wholeDay(day.startMs, any -> true);
+      long savedToMs = soFar.map(WholePeriod::endMs).orElse(day.startMs);
+      List<QuarterSummary> rest = periods.summaries(savedToMs, midnightMs);
       List<WholePeriod> quarters =
-          summaries.stream().flatMap(each -> history.cover().wholeQuarter(each).stream()).toList();
-      return quarters.size() == summaries.size()
-              && triedAtMs.getOrDefault(day, Long.MIN_VALUE) <= nowMs() - DAY_PAUSE_MS
-          ? quarters
-          : List.of();
+          rest.stream().flatMap(each -> history.cover().wholeQuarter(each).stream()).toList();
+      if (periods.saved().allLastAsADay(rest) || quarters.size() < rest.size()) {
+        return Optional.empty();
+      }
+      long nextMs = rest.get(rest.size() - 1).lastMs() + day.rules.schedule().slideMs();
+      long endMs = Math.min(midnightMs, QuarterHourSums.startOf(nextMs));
+      List<WholePeriod> all = Stream.concat(soFar.stream(), quarters.stream()).toList();
+      List<WholePeriod> closed = all.stream().filter(each -> each.endMs() <= endMs).toList();
+      // An older build's rollup has the last quarter too, and only one with more replaces it.
+      return Optional.of(
+          progressOf(closed) < periods.saved().progressOfDay(day.startMs)
+              ? new DayToSave(day, savedToMs, all, midnightMs)
+              : new DayToSave(day, savedToMs, endMs > savedToMs ? closed : List.of(), endMs));
     }
   }
 
@@ -356,7 +376,7 @@ public final class RollupWriter {
     return rollups;
   }
 
-  private void save(Day day, List<WholePeriod> quarters) {
+  private void save(Day day, List<WholePeriod> quarters, long endMs) {
     List<PeriodRollups> rollups = readUnlessTooLarge(day, quarters);
     List<SavedPart> parts = new ArrayList<>();
     for (int shard = 0; shard < rollups.get(0).shards().size(); shard++) {
@@ -368,6 +388,6 @@ public final class RollupWriter {
       parts.add(
           log.write(SavedPart.Tier.DAYS, edition, out -> PeriodRollups.writeShard(sums, out)));
     }
-    index(new SavedPeriod(day.rules.key(), day.startMs, parts, Optional.empty(), 0));
+    index(SavedPeriod.ofDay(day.rules.key(), day.startMs, endMs, parts));
   }
 }

@@ -25,17 +25,39 @@ public final class SavedPeriod {
 
   private final long resumeMs;
 
+  /** A day has the quarters that start before this, and may have been saved before it was over. */
+  private final long dayEndMs;
+
   SavedPeriod(
       String query,
       long startMs,
       List<SavedPart> parts,
       Optional<QuarterSummary> summary,
       long resumeMs) {
+    this(query, startMs, parts, summary, resumeMs, startMs + DAY_MS);
+  }
+
+  private SavedPeriod(
+      String query,
+      long startMs,
+      List<SavedPart> parts,
+      Optional<QuarterSummary> summary,
+      long resumeMs,
+      long dayEndMs) {
+    this.dayEndMs = dayEndMs;
     this.query = query;
     this.startMs = startMs;
     this.parts = List.copyOf(parts);
     this.summary = summary;
     this.resumeMs = resumeMs;
+  }
+
+  static SavedPeriod ofDay(String query, long startMs, long endMs, List<SavedPart> parts) {
+    return new SavedPeriod(query, startMs, parts, Optional.empty(), 0, endMs);
+  }
+
+  long dayEndMs() {
+    return dayEndMs;
   }
 
   /**
@@ -90,6 +112,9 @@ public final class SavedPeriod {
     out.list(parts, SavedPart::write).flag(summary.isPresent());
     summary.ifPresent(its -> its.write(out));
     out.number(resumeMs);
+    if (dayEndMs < startMs + DAY_MS) {
+      out.number(dayEndMs);
+    }
     summary
         .map(QuarterSummary::counted)
         .filter(WindowEvents::isBySource)
@@ -114,6 +139,9 @@ public final class SavedPeriod {
     Optional<QuarterSummary> summary =
         in.flag() ? Optional.of(QuarterSummary.read(in)) : Optional.empty();
     long resumeMs = in.number();
+    if (summary.isEmpty() && in.hasMore()) {
+      return ofDay(query, startMs, in.number(), parts);
+    }
     if (in.hasMore()) {
       summary = summary.map(its -> its.with(its.counted().readBySource(in)));
     }

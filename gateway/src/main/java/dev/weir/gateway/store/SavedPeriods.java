@@ -67,13 +67,24 @@ final class SavedPeriods {
     return Optional.ofNullable(quarters.get(startMs)).filter(period -> !gone.contains(period));
   }
 
-  /** A day, if it has exactly the results and recounts that its quarters have now. */
+  /** That of a day, even if it is of no use, or 0. */
+  long progressOfDay(long startMs) {
+    return days.containsKey(startMs) ? days.get(startMs).progress() : 0;
+  }
+
+  /**
+   * A day, if it has exactly the results and recounts that the quarters before its end have now.
+   */
   Optional<SavedPeriod> day(long startMs, List<QuarterSummary> itsQuarters) {
     return Optional.ofNullable(days.get(startMs))
         .filter(day -> !gone.contains(day))
         .filter(
             day ->
-                day.progress() == itsQuarters.stream().mapToLong(QuarterSummary::progress).sum());
+                day.progress()
+                    == itsQuarters.stream()
+                        .filter(each -> each.startMs() < day.dayEndMs())
+                        .mapToLong(QuarterSummary::progress)
+                        .sum());
   }
 
   /** Whether some quarters, as they are now, need no day's rollup to outlive their own topic. */

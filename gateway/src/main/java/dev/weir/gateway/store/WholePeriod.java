@@ -10,4 +10,8 @@ record WholePeriod(Id id, boolean isSettled, PeriodRollups held, SavedPeriod sav
 
   /** Two with the same id have the same sums. */
   record Id(long startMs, long lengthMs, long progress) {}
+
+  long endMs() {
+    return id.startMs + id.lengthMs;
+  }
 }

@@ -12,6 +12,8 @@ import dev.weir.gateway.row.ResultTopic;
 import dev.weir.gateway.row.ShardResult;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever Kafka still has gets into the rollups, whichever gateway left it out. */
 class RollupGapsTest {
@@ -34,6 +36,25 @@ class RollupGapsTest {
     job.assertRollupsHave(QUARTER, HOUR + 2);
     job.rollups.expire(SavedPart.Tier.QUARTERS);
     job.assertRollupsHave(0, HOUR + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, HOUR, HOUR + 2})
+  void aDayIsFinishedWhenItsJobResumesAfterItsQuartersHaveGone(int stoppedAt) {
+    job.publish(stoppedAt);
+    SimulatedGateway.large(job).stop();
+    job.rollups.expire(SavedPart.Tier.QUARTERS);
+    job.assertRollupsHave(0, stoppedAt);
+
+    job.publish(2 * DAY - stoppedAt);
+    SimulatedGateway resumed = SimulatedGateway.large(job);
+    resumed.writer.saveQuarters();
+    assertThat(resumed.spend(0, DAY)).isEqualTo(truth(0, DAY));
+    resumed.work();
+
+    job.rollups.expire(SavedPart.Tier.QUARTERS);
+    job.assertRollupsHave(0, DAY);
+    assertThat(SimulatedGateway.large(job).bill(0, DAY)).isEqualTo(truth(0, DAY).estimate());
   }
 
   @Test
