@@ -22,26 +22,33 @@ final class OwnRecords {
           | \\{"job_file": | \\{"format":\\d+, | \\{"table_copied": | \\{"misread":"\\w+","of_version":
           | \\{"version":\\d+,"after":
           | \\{("topic":"[^"]*",)?"partition":\\d+,"offset":\\d+,"reason":
-          | \\{"node":"[^"]*-[0-9a-f]{6}" | [^{]*-[0-9a-f]{6}$
+          | \\{"node":"[^"]*-[0-9a-f]{6}"
           """,
           Pattern.COMMENTS);
+
+  /** The key and value of a claim that has only its node's name. */
+  private static final Pattern CLAIM =
+      Pattern.compile("(publisher|composer|coordinator)=[^{]*-[0-9a-f]{6}");
 
   private OwnRecords() {}
 
   static boolean include(ConsumerRecord<byte[], byte[]> record, TopicNames names) {
     byte[] value = record.value();
     return value == null
-        || value.length == 0
+        || (value.length == 0 && record.topic().startsWith(names.inputEnds()))
+        || CLAIM.matcher(openingOf(record.key()) + "=" + openingOf(value)).matches()
         || Arrays.stream(record.headers().toArray()).anyMatch(its -> its.key().startsWith("weir."))
         || isPieceOfARollup(record, names)
-        || OPENING
-            .matcher(new String(value, 0, Math.min(value.length, OPENING_BYTES), UTF_8))
-            .lookingAt()
+        || OPENING.matcher(openingOf(value)).lookingAt()
         || WireReader.unseal(value).isPresent();
   }
 
   private static boolean isPieceOfARollup(ConsumerRecord<byte[], byte[]> record, TopicNames names) {
     return record.serializedKeySize() == Long.BYTES
         && List.of(names.sums(), names.rollups(), names.quarterHours()).contains(record.topic());
+  }
+
+  private static String openingOf(byte[] bytes) {
+    return bytes == null ? "" : new String(bytes, 0, Math.min(bytes.length, OPENING_BYTES), UTF_8);
   }
 }
