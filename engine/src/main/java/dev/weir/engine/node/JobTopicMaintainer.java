@@ -49,6 +49,8 @@ final class JobTopicMaintainer {
 
   private static final String MAX_BATCH = Integer.toString(TopicNames.LARGEST_RECORD_BYTES);
 
+  private static final List<String> RETENTION = List.of("retention.bytes", "retention.ms");
+
   private static final String COMPACTION_LAG = "min.compaction.lag.ms";
   private static final String A_CENTURY_MS = Long.toString(Duration.ofDays(36_525).toMillis());
 
@@ -151,6 +153,9 @@ final class JobTopicMaintainer {
       int partitions = forms.get(forms.size() - 1).numPartitions();
       Map<String, String> settings = new HashMap<>(spec.required());
       settings.put(TopicSpec.MAX_BATCH, MAX_BATCH);
+      RETENTION.stream()
+          .filter(spec.preferred()::containsKey)
+          .forEach(limit -> settings.put(limit, spec.preferred().get(limit)));
       String options = "--create --partitions " + partitions + " --config ";
       throw refused(
           "create topic %s with %s".formatted(spec.name(), text(spec.required(), ", ")),
@@ -238,7 +243,7 @@ final class JobTopicMaintainer {
       long retentionMs = raise(spec, config, "retention.ms");
       jobRetentionMs = retentionMs < 0 ? OptionalLong.empty() : OptionalLong.of(retentionMs);
     } else if (!spec.isCompacted()) {
-      Stream.of("retention.bytes", "retention.ms")
+      RETENTION.stream()
           .filter(limit -> isInherited(config, limit))
           .forEach(limit -> raise(spec, config, limit));
     }
