@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,32 @@ class HonestDashboardIT extends BrowserFixture {
     see(".headline strong", "1,246.34");
     see(".comparison", "1,246.34");
     assertThat(text("main")).doesNotContain("By shop");
+  }
+
+  @Test
+  void emptyTextIsNotGivenTheFigureOfNull() {
+    var job =
+        JobFile.parse(
+            """
+            topic: t
+            fields:
+              shop: {type: text, optional: true}
+            queries:
+              pacing: {sql: "SELECT shop, COUNT(*) AS sales FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND), shop"}
+            """);
+    Log log = new Log(1, Log.START, job);
+    served
+        .serve(log.storeOfOwnJob(), Duration.ofMinutes(1))
+        .add(
+            log.window(0, 0)
+                .row(Map.of("shop", ""), Map.of("sales", Log.exact(750)))
+                .row(Collections.singletonMap("shop", null), Map.of("sales", Log.exact(222)))
+                .commit());
+
+    open("#pick=");
+
+    see(".headline strong", "972");
+    List.of("(empty)", "750", "(none)", "222").forEach(shown -> see("main", shown));
   }
 
   @Test

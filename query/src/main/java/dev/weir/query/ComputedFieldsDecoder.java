@@ -191,7 +191,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
           failed = field;
           problem = InvalidEventMessages.uncomputable(fields.get(field));
         }
-            }
+      }
     }
     if (into.hasBadFields()) {
       markUnknown(into);

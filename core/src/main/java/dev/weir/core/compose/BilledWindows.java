@@ -122,9 +122,7 @@ final class BilledWindows {
           return InvalidTiming.OWN;
         }
         int field = formula.get().timeField();
-        boolean isGood =
-            field == EventTimeSlotFormula.RECORD_TIME
-                || event.isKnown(field);
+        boolean isGood = field == EventTimeSlotFormula.RECORD_TIME || event.isKnown(field);
         long wildFromMs = paneMs + reading.job().windowLengthMs() + formula.get().earlinessMs();
         return invalidTiming(
             paneMs, isGood ? timeOf(field, event, record) : OptionalLong.empty(), wildFromMs);

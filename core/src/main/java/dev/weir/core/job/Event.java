@@ -20,7 +20,7 @@ public final class Event {
   private final int[] starts;
   private final int[] lengths;
   private final boolean[] bad;
- private final boolean[] unknown;
+  private final boolean[] unknown;
   private boolean hasBadFields;
 
   public Event(int fields) {
@@ -29,7 +29,7 @@ public final class Event {
     starts = new int[fields];
     lengths = new int[fields];
     bad = new boolean[fields];
- unknown = new boolean[fields];
+    unknown = new boolean[fields];
     clear();
   }
 
@@ -59,7 +59,7 @@ public final class Event {
   public void forgetBadFields() {
     if (hasBadFields) {
       Arrays.fill(bad, false);
-Arrays.fill(unknown, false);
+      Arrays.fill(unknown, false);
       hasBadFields = false;
     }
   }

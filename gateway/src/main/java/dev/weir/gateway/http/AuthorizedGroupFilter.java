@@ -54,7 +54,7 @@ record AuthorizedGroupFilter(
    * The values in results that a requested value matches. The empty one also matches null, as it
    * does in CSV.
    */
-  private static Stream<String> meanings(Field field, String value) {
+  static Stream<String> meanings(Field field, String value) {
     if (field.type() == Field.Type.TIMESTAMP && !value.matches("([-+]?[0-9]+)?")) {
       throw ApiError.badRequest("Write '" + field.name() + "' in milliseconds since 1970.");
     }

@@ -7,7 +7,6 @@ import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.store.ResultStore;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.function.LongFunction;
 
@@ -39,8 +38,7 @@ record DashboardSelection(
     if (covered.filter().allowedAt(0).filter(own -> !own.contains(value)).isPresent()) {
       throw ApiError.forbidden("Your token does not cover that. Pick one that it does.");
     }
-    return new DashboardSelection(
-        covered, new GroupKeyValues(value.isEmpty() ? null : value), period);
+    return new DashboardSelection(covered, new GroupKeyValues(value), period);
   }
 
   /** The rows that its stream carries. */
@@ -48,7 +46,11 @@ record DashboardSelection(
     if (pick.size() == 0) {
       return covered;
     }
-    GroupFilter filter = covered.filter().and(0, Collections.singleton(pick.value(0)));
+    GroupFilter filter =
+        covered
+            .filter()
+            .and(
+                0, AuthorizedGroupFilter.meanings(covered.fields().get(0), pick.value(0)).toList());
     return new AuthorizedGroupFilter(covered.query(), covered.fields(), filter, covered.access());
   }
 

@@ -116,8 +116,9 @@ export class Leaders {
     fill(this.#note, [howMany, when].filter(Boolean).join(' · '));
     const lines = rows.map(listed => {
       const value = String(listed.group[field] ?? '');
-      // However old the list is, the picked value has the figure that the headline has.
-      const row = value === pick && this.#summary?.pick_seen ? this.#summary.total : listed;
+      // However old the list is, the picked value has the figure that the headline has. A blank one
+      // may be two rows, null and empty, which the headline adds up.
+      const row = value !== '' && value === pick && this.#summary?.pick_seen ? this.#summary.total : listed;
       return element(value === pick ? 'tr.focused' : 'tr', null, cells(
         element('a', { href: this.view.linkTo(value) }, words.short(words.valueName(listed.group[field])),
           size(listed) > 0 && element('span.bar', { style: { width: `${(100 * size(listed)) / Math.max(...rows.map(size))}%` } })),

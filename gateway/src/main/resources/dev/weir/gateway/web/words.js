@@ -17,7 +17,7 @@ const REASONS = new Map([
 export const noun = name => ABBREVIATIONS.get(name) ?? name.replace(/_id$/, '').replaceAll('_', ' ');
 export const label = name => noun(name).replace(/^./, first => first.toUpperCase());
 export const plural = word => word.replace(/([^aeiou])y$/, '$1ie').replace(/(s|x|ch)$/, '$1e') + 's';
-export const valueName = value => (value === null ? '(none)' : String(value));
+export const valueName = value => (value === null ? '(none)' : String(value) || '(empty)');
 
 /** A very long name loses its middle, since names tend to differ at their ends. */
 export const short = name => (name.length > 60 ? `${name.slice(0, 30)}…${name.slice(-29)}` : name);

@@ -1,12 +1,12 @@
 package dev.weir.query.table;
 
-import dev.weir.core.job.InvalidEventOwner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.InvalidEventOwner;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
@@ -305,7 +305,8 @@ class FollowedTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "WHERE owner = 'ann'", "WHERE UPPER(owner) LIKE 'A%'", "WHERE budget + 1 > 5"})
+  @ValueSource(
+      strings = {"", "WHERE owner = 'ann'", "WHERE UPPER(owner) LIKE 'A%'", "WHERE budget + 1 > 5"})
   void anEventWhoseRowIsUnknownCountsAgainstTheTolerance(String where) {
     Job joining = JobFile.parse(JOB.replace("GROUP BY", where + " GROUP BY"));
     rows.apply(List.of(new RowChange(bytes("7"), parser.lost(bytes("7"), null), 0)));
@@ -447,7 +448,8 @@ class FollowedTableTest {
     return query.where().test(event) ? event.text(query.groupBy().get(0)) : "no row";
   }
 
-  private static String decode(Job job, int source, TableRows among, String campaign, long paneMs, Event event) {
+  private static String decode(
+      Job job, int source, TableRows among, String campaign, long paneMs, Event event) {
     RowsOfPanes.Offer offer = RowsOfPanes.offer(job.namespace(), (any, ms) -> among);
     try (offer) {
       Decoder decoder = Decoders.of(job);
@@ -455,7 +457,7 @@ class FollowedTableTest {
       decoder.beginBatch(paneMs, null);
       byte[] value = bytes("{'campaign':'" + campaign + "'}");
       byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
- return decoder.decode(padded, 0, value.length, event);
+      return decoder.decode(padded, 0, value.length, event);
     }
   }
 }
