@@ -1,5 +1,7 @@
 package dev.weir.lab.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -132,18 +134,41 @@ class ForgedBatchesIT {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: INPUT-1, verify cannot read past a malformed batch",
-      withExceptions = AssertionError.class)
-  void verifyAgreesWithResultsOverAMalformedBatch() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void verifyAgreesWithResultsOverAMalformedBatch(int eventsAfter) throws Exception {
     try (Site site = new Site(folder, "60s")) {
       site.createInput(1, "LogAppendTime");
       forge(site, true, FALSE_LENGTH, (byte) 0);
+      try (var producer = Impressions.producer(Map.of())) {
+        new Impressions(site.input()).send(producer, eventsAfter, 1);
+      }
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
       site.awaitWindowsPast(System.currentTimeMillis());
 
       site.verify();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-1, verify cannot tell how much a batch unpacks to",
+      withExceptions = AssertionError.class)
+  void verifyAgreesWithResultsOverABatchThatUnpacksToTooMuch() throws Exception {
+    String event =
+        """
+        {"region":"eu","cost_micros":7,"type":"impression","campaign_id":"c"}""";
+    byte[] value = (event + " ".repeat(1 << 20)).getBytes(UTF_8);
+    ByteBuffer batch =
+        ProduceConnection.pack(
+            nCopies(130, null), nCopies(130, value), System.currentTimeMillis(), "zstd");
+    try (Site site = new Site(folder, "60s")) {
+      site.createInput(1, "LogAppendTime");
+      send(site, batch);
+      site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      site.verify("--no-bill");
     }
   }
 
@@ -170,10 +195,14 @@ class ForgedBatchesIT {
     CRC32C crc = new CRC32C();
     crc.update(batch.array(), ATTRIBUTES_AT, batch.capacity() - ATTRIBUTES_AT);
     batch.putInt(ATTRIBUTES_AT - Integer.BYTES, (int) crc.getValue());
+    send(site, batch.flip());
+  }
+
+  private static void send(Site site, ByteBuffer batch) throws Exception {
     try (Admin admin = site.kafka().admin()) {
       Node leader = admin.describeCluster().nodes().get().iterator().next();
       try (var connection = new ProduceConnection(leader, site.input())) {
-        connection.send(Map.of(0, batch.flip()));
+        connection.send(Map.of(0, batch));
       }
     }
   }

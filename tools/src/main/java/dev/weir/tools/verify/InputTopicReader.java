@@ -44,6 +44,8 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 
@@ -343,7 +345,20 @@ final class InputTopicReader {
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {
       seek(consumer, partition, consumer.position(partition), census);
+    } catch (KafkaException e) {
+      if (!isMalformed(e)) {
+        throw e;
+      }
+      // The rest of the batch fails in the same way, one offset after another.
+      census.noteMalformed();
+      consumer.seek(partition, consumer.position(partition) + 1);
     }
+  }
+
+  /** Whether Kafka could not parse a record in a batch whose checksum was right. */
+  private static boolean isMalformed(Throwable failure) {
+    return failure != null
+        && (failure instanceof InvalidRecordException || isMalformed(failure.getCause()));
   }
 
   private static void seek(
@@ -364,11 +379,24 @@ final class InputTopicReader {
         .filter(stamp -> stamp >= 0);
   }
 
+  /** Where a malformed batch stops a search by time, it gives the partition's start. */
   private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec)
       throws InterruptedException {
     try (Admin admin = kafka.admin()) {
       var specs = partitions.stream().collect(toMap(partition -> partition, partition -> spec));
-      return admin.listOffsets(specs).all().get();
+      var answers = admin.listOffsets(specs);
+      Map<TopicPartition, ListOffsetsResultInfo> found = new HashMap<>();
+      for (TopicPartition partition : partitions) {
+        try {
+          found.put(partition, answers.partitionResult(partition).get());
+        } catch (ExecutionException e) {
+          if (!isMalformed(e)) {
+            throw e;
+          }
+          found.putAll(admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).all().get());
+        }
+      }
+      return found;
     } catch (ExecutionException e) {
       throw new SetupException(
           "Cannot list the offsets of %s (%s). Check that every partition has a leader."

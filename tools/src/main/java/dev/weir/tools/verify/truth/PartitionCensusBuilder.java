@@ -35,6 +35,7 @@ public final class PartitionCensusBuilder {
   private boolean afterDeletion;
   private long olderEnd;
   private long olderThanMs;
+  private long malformedSinceLastRecord;
 
   /** The records since the last broker's stamp, or null if there are none. */
   private WindowTruth unstamped;
@@ -95,6 +96,11 @@ public final class PartitionCensusBuilder {
     unstamped.add(job, parser.parse(key, value, timestampMs, headers));
   }
 
+  /** Notes an offset that the consumer could not pass. It may be an invalid event. */
+  public void noteMalformed() {
+    malformedSinceLastRecord++;
+  }
+
   /** Whether a broker's stamp has shown that no later record is in the span. */
   public boolean isPastSpan() {
     return windowStartMs >= span.toMs();
@@ -143,13 +149,18 @@ public final class PartitionCensusBuilder {
     unstamped = null;
   }
 
-  /** Markers and aborted records show no stamp, so they may be in any window that they border. */
+  /**
+   * Markers, and aborted or malformed records, show no stamp, so they may be in any window that
+   * they border.
+   */
   private void skipTo(long offset, long lastWindowMs) {
     if (offset > nextOffset) {
       WindowRange bordering = new WindowRange(windowStartMs, lastWindowMs + 1).intersect(span);
       for (long start : bordering.windows(job.windowLengthMs())) {
         window(start).addOtherOffsets(offset - nextOffset);
+        window(start).addMalformed(malformedSinceLastRecord);
       }
+      malformedSinceLastRecord = 0;
     }
   }
 
