@@ -105,10 +105,21 @@ final class JobTopicMaintainer {
     create(placement, absent.stream().filter(placement::followsLedger).toList());
   }
 
-  /** The same for the topics that a version of a job needs. */
+  /**
+   * The same for the topics that a version of a job needs. Panes are followed in every shard once
+   * any version has had them, so their topics grow even if this one has none.
+   */
   void ensure(JobManifest version, Job job) {
     TopicNames topics = new TopicNames(job.namespace(), version.jobVersion());
     ensure(topics, specsOf(topics, job, version.shards(), version::isByArrival));
+    if (!job.composes() && version.jobVersion() > 1) {
+      Set<String> existing = await(admin.listTopics().names());
+      ensure(
+          topics,
+          TopicSpec.ofComposers(topics, version.shards()).stream()
+              .filter(spec -> existing.contains(spec.name()))
+              .toList());
+    }
   }
 
   /** What a version needs besides the {@link TopicSpec#unsharded} topics, each once. */

@@ -12,6 +12,7 @@ import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,15 +34,16 @@ class RaisedShardsIT {
             GROUP BY HOP(log_time, INTERVAL '2' SECOND, INTERVAL '6' SECOND), campaign_id
       """;
 
+  private static final String JOB =
+      JobFile.defaultText()
+          .replace("fields:\n", "fields:\n  device: {type: text, optional: true}\n")
+          .replace("queries:\n", MORE);
+
   @TempDir private Path folder;
 
   @Test
   void resultsRecountsTotalsAndExportsGoOnThroughIt() throws Exception {
-    String job =
-        JobFile.defaultText()
-            .replace("fields:\n", "fields:\n  device: {type: text, optional: true}\n")
-            .replace("queries:\n", MORE);
-    try (Site site = new Site(folder, "30s", job)) {
+    try (Site site = new Site(folder, "30s", JOB)) {
       site.createInput(2, "LogAppendTime");
       int port = FreePorts.free();
       ChildProcess node = site.startNodeOn(port);
@@ -96,6 +98,27 @@ class RaisedShardsIT {
       site.run("replay", "--into", site.input() + "_again", "--to", toMs);
       assertThat(texts(site, site.input() + "_again", toMs))
           .isEqualTo(texts(site, site.topics().results(), toMs));
+    }
+  }
+
+  @Test
+  void theTopicsOfPanesGrowEvenOnceNoQueryIsComposed() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        var consumer = site.kafka().consumer(Map.of())) {
+      site.createInput(2, "LogAppendTime");
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      String raised =
+          site.jobText()
+              .replace("shards: 2", "shards: 3")
+              .replaceFirst("(?s)  recent:.*?SECOND\\), campaign_id\n", "");
+
+      Site.succeed(site.start("apply", "--job", site.write("raised.yaml", raised)));
+
+      assertThat(JobFile.parse(raised).composes()).isFalse();
+      for (String topic : List.of(site.topics().panes(), site.topics().paneRecounts())) {
+        assertThat(consumer.partitionsFor(topic)).hasSize(3);
+      }
     }
   }
 
