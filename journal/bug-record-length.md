@@ -22,11 +22,11 @@ batch from before the window.
 
 A false offset could also [move the end of a window that is skipped](bug-skipped-end.md).
 
-**`weir verify`** reads with a stock consumer, so that it shares no code with the engine, and failed at a malformed batch. It now passes each offset
-that Kafka cannot parse, and allows for an invalid event there. If the broker's search by time fails on one, it reads that partition from its start.
-
-**Still open.** A consumer believes false offsets, allocates what a record claims, and does not show where batches begin, so `weir verify` cannot apply
-the limit on what one unpacks to. Over such input it fails, or reports right results as wrong. A test in `ForgedBatchesIT` is expected to fail.
+**`weir verify`** reads with a stock consumer, so that it shares no mistake with the engine. That fails at a malformed batch, believes false offsets,
+allocates what a record claims, and does not show where batches begin. Passing each offset that it cannot parse cured only the first.
+So `OddBatches` looks at the batches ahead of the consumer, and near such a one the verifier's own parser (`BatchRecords`) reads in its place.
+Only there does it rely on the engine's fetcher. If the broker's search by time fails or is misled, it reads that partition from its start.
+The price is that it fetches all input twice and unpacks it three times, which was not timed.
 
 **Cost.** A few comparisons for each record, not measured. Valid events beyond the limit are now invalid, and an
 older window that had any no longer replays. `weir init` also reads with a stock consumer, and fails if such a

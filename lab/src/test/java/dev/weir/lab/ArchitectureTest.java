@@ -231,6 +231,9 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAPackage("dev.weir.tools.verify..")
+        .and()
+        // These fetch, but parse for themselves, the batches that a stock consumer cannot read.
+        .haveNameNotMatching(".*\\.(OddBatches|BatchRecords)")
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe(

@@ -3,6 +3,7 @@ package dev.weir.kafka.batch;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.JobVersionHeader;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -153,6 +154,33 @@ public final class FetchedBatch implements EventBatch {
       return all.hasNext() && all.next().offset() != baseOffset();
     } catch (InvalidRecordException unreadable) {
       return false; // A search fails there, and so gives no offset at all.
+    }
+  }
+
+  /** Its records' bytes, from Kafka's own decompressor. */
+  public InputStream unpacked() {
+    return header.recordInputStream(BufferSupplier.NO_CACHING);
+  }
+
+  /** What its records' own timestamps are counted from. */
+  public long firstTimestampMs() {
+    return header.baseTimestamp();
+  }
+
+  /**
+   * Whether Kafka's own parser takes every record, and finds it at its place. That allocates
+   * whatever length a record claims.
+   */
+  public boolean parsesInOrder() {
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      for (long place = baseOffset; all.hasNext(); place++) {
+        if (all.next().offset() != place && !isThinned()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (KafkaException | IllegalArgumentException malformed) {
+      return false;
     }
   }
 

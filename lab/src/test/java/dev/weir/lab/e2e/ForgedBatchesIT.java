@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches that a broker accepts, and that a consumer or the broker's own search cannot pass. */
 class ForgedBatchesIT {
@@ -134,15 +133,11 @@ class ForgedBatchesIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void verifyAgreesWithResultsOverAMalformedBatch(int eventsAfter) throws Exception {
+  @Test
+  void verifyAgreesWithResultsOverAMalformedBatch() throws Exception {
     try (Site site = new Site(folder, "60s")) {
       site.createInput(1, "LogAppendTime");
       forge(site, true, FALSE_LENGTH, (byte) 0);
-      try (var producer = Impressions.producer(Map.of())) {
-        new Impressions(site.input()).send(producer, eventsAfter, 1);
-      }
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
       site.awaitWindowsPast(System.currentTimeMillis());
 
@@ -151,9 +146,6 @@ class ForgedBatchesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: INPUT-1, verify cannot tell how much a batch unpacks to",
-      withExceptions = AssertionError.class)
   void verifyAgreesWithResultsOverABatchThatUnpacksToTooMuch() throws Exception {
     String event =
         """
@@ -169,6 +161,25 @@ class ForgedBatchesIT {
       site.awaitWindowsPast(System.currentTimeMillis());
 
       site.verify("--no-bill");
+    }
+  }
+
+  @Test
+  void verifyAgreesWithResultsOverAFalseOffsetAndAFalseLength() throws Exception {
+    try (Site site = new Site(folder, "60s");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      Impressions counted = new Impressions(site.input());
+      counted.send(producer, 100, 1);
+      nextWindow(site);
+      forge(site, false, new byte[] {12}, FIFTY);
+      counted.send(producer, 100, 1);
+      forge(site, true, FALSE_LENGTH, (byte) 0);
+      counted.send(producer, 100, 1);
+      site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      site.verify();
     }
   }
 

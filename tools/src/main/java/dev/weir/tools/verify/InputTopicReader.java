@@ -36,16 +36,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.TimestampType;
 
@@ -64,6 +65,7 @@ final class InputTopicReader {
   private static final Map<String, Object> BULK_READ =
       Map.of(
           "auto.offset.reset", "none",
+          "max.poll.records", OddBatches.POLL_RECORDS,
           "receive.buffer.bytes", -1,
           "fetch.max.wait.ms", 50,
           "request.timeout.ms", 15_000);
@@ -250,7 +252,11 @@ final class InputTopicReader {
       partitions.forEach(
           p -> offsets.put(p, cuts.get().offsetAt(p.partition(), timeMs).orElse(-1)));
     } else {
-      list(OffsetSpec.forTimestamp(timeMs)).forEach((p, found) -> offsets.put(p, found.offset()));
+      // A forged record can claim a negative offset. If nothing was found, there is no stamp.
+      list(OffsetSpec.forTimestamp(timeMs))
+          .forEach(
+              (p, found) ->
+                  offsets.put(p, Math.max(found.offset(), found.timestamp() < 0 ? -1 : 0)));
     }
     return offsets;
   }
@@ -291,17 +297,20 @@ final class InputTopicReader {
   private InputCensus read(
       Task task, Optional<RecordedCuts> cuts, Map<Integer, Expiry> expired, AtomicLong done) {
     TopicPartition partition = task.partition();
-    try (var consumer = kafka.consumer(BULK_READ)) {
+    try (var consumer = kafka.consumer(BULK_READ);
+        var odd = new OddBatches(kafka, partition, stableEnd(consumer, partition), STALL_LIMIT)) {
       consumer.assign(List.of(partition));
-      // The record before the span shows whether a run of producers' stamps reaches into it.
       long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
-      long start = task.start() > logStart ? task.start() - 1 : task.start();
+      long first =
+          !byArrival && task.start() > logStart && isMisled(task, odd) ? logStart : task.start();
+      // The record before the span shows whether a run of producers' stamps reaches into it.
+      long start = first > logStart ? first - 1 : first;
       PartitionCensusBuilder census =
           new PartitionCensusBuilder(
               job, source, partition.partition(), task.span(), start, task.acked());
       Optional.ofNullable(expired.get(partition.partition()))
           .ifPresent(expiry -> census.olderThan(expiry.end(), expiry.byMs()));
-      if (start == task.start()) {
+      if (start == first) {
         seek(consumer, partition, start, census);
       } else {
         consumer.seek(partition, start);
@@ -310,7 +319,7 @@ final class InputTopicReader {
       for (long position;
           (position = consumer.position(partition))
               < (census.isPastSpan() ? task.end() : task.logEnd()); ) {
-        poll(consumer, partition, cuts, census);
+        poll(consumer, odd, partition, cuts, census);
         if (consumer.position(partition) > position) {
           done.addAndGet(consumer.position(partition) - position);
           progressed = Instant.now();
@@ -324,34 +333,53 @@ final class InputTopicReader {
     }
   }
 
+  private static long stableEnd(KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition) {
+    return consumer.endOffsets(List.of(partition)).get(partition);
+  }
+
+  /** Whether a false offset has made the broker's search give too late a start. */
+  private static boolean isMisled(Task task, OddBatches odd) {
+    try {
+      return odd.brokersStampAt(task.start() - 1) >= task.span().fromMs();
+    } catch (OffsetOutOfRangeException overtakenByRetention) {
+      return false;
+    }
+  }
+
   private static void poll(
       KafkaConsumer<byte[], byte[]> consumer,
+      OddBatches odd,
       TopicPartition partition,
       Optional<RecordedCuts> cuts,
       PartitionCensusBuilder census) {
+    Consumer<ConsumerRecord<byte[], byte[]>> count =
+        record -> count(record, partition.partition(), cuts, census);
     try {
-      for (var record : consumer.poll(POLL)) {
-        byte[] value = RecordLength.isOverLimit(record) ? new byte[0] : record.value();
-        var headers = record.headers().toArray();
-        if (cuts.isPresent()) {
-          long windowMs = cuts.get().windowOf(record.partition(), record.offset());
-          census.accept(
-              record.offset(), windowMs, record.timestamp(), record.key(), value, headers);
-        } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
-          census.accept(record.offset(), record.timestamp(), record.key(), value, headers);
-        } else {
-          census.acceptUnstamped(record.offset(), record.timestamp(), record.key(), value, headers);
-        }
+      long position = consumer.position(partition);
+      if (odd.areNear(position)) {
+        consumer.seek(partition, odd.readBatch(position, count));
+      } else {
+        consumer.poll(POLL).forEach(count);
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {
       seek(consumer, partition, consumer.position(partition), census);
-    } catch (KafkaException e) {
-      if (!isMalformed(e)) {
-        throw e;
-      }
-      // The rest of the batch fails in the same way, one offset after another.
-      census.noteMalformed();
-      consumer.seek(partition, consumer.position(partition) + 1);
+    }
+  }
+
+  private static void count(
+      ConsumerRecord<byte[], byte[]> record,
+      int partition,
+      Optional<RecordedCuts> cuts,
+      PartitionCensusBuilder census) {
+    long offset = record.offset();
+    var headers = record.headers().toArray();
+    if (cuts.isPresent()) {
+      long windowMs = cuts.get().windowOf(partition, offset);
+      census.accept(offset, windowMs, record.timestamp(), record.key(), record.value(), headers);
+    } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
+      census.accept(offset, record.timestamp(), record.key(), record.value(), headers);
+    } else {
+      census.acceptUnstamped(offset, record.timestamp(), record.key(), record.value(), headers);
     }
   }
 
@@ -379,7 +407,18 @@ final class InputTopicReader {
         .filter(stamp -> stamp >= 0);
   }
 
-  /** Where a malformed batch stops a search by time, it gives the partition's start. */
+  /** A partition's first or last offset, with the stamp of its batch. */
+  private ListOffsetsResultInfo outermost(TopicPartition partition, boolean isLast) {
+    try (var consumer = kafka.consumer(BULK_READ)) {
+      long end = stableEnd(consumer, partition);
+      long offset = isLast ? end - 1 : consumer.beginningOffsets(List.of(partition)).get(partition);
+      try (var odd = new OddBatches(kafka, partition, end, STALL_LIMIT)) {
+        return new ListOffsetsResultInfo(offset, odd.brokersStampAt(offset), Optional.empty());
+      }
+    }
+  }
+
+  /** Where a malformed batch stops a search by time, it gives an answer that leaves nothing out. */
   private Map<TopicPartition, ListOffsetsResultInfo> list(OffsetSpec spec)
       throws InterruptedException {
     try (Admin admin = kafka.admin()) {
@@ -393,7 +432,7 @@ final class InputTopicReader {
           if (!isMalformed(e)) {
             throw e;
           }
-          found.putAll(admin.listOffsets(Map.of(partition, OffsetSpec.earliest())).all().get());
+          found.put(partition, outermost(partition, spec instanceof OffsetSpec.MaxTimestampSpec));
         }
       }
       return found;

@@ -132,7 +132,7 @@ final class WindowRecordChecks {
         checkCount("events of a shard other than 0", closing.events(), 0, 0);
       }
       checkCount("events_decoded", closing.eventsDecoded(), 0, truth.mostOffsets());
-      checkCount("events_invalid", closing.eventsInvalid(), 0, truth.mostInvalid(answer.query()));
+      checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid(answer.query()));
       invalid += closing.eventsInvalid();
       missesInput |= closing.heading().reasons().contains(DegradedReasons.MISSING_INPUT);
     }

@@ -35,7 +35,6 @@ public final class PartitionCensusBuilder {
   private boolean afterDeletion;
   private long olderEnd;
   private long olderThanMs;
-  private long malformedSinceLastRecord;
 
   /** The records since the last broker's stamp, or null if there are none. */
   private WindowTruth unstamped;
@@ -96,11 +95,6 @@ public final class PartitionCensusBuilder {
     unstamped.add(job, parser.parse(key, value, timestampMs, headers));
   }
 
-  /** Notes an offset that the consumer could not pass. It may be an invalid event. */
-  public void noteMalformed() {
-    malformedSinceLastRecord++;
-  }
-
   /** Whether a broker's stamp has shown that no later record is in the span. */
   public boolean isPastSpan() {
     return windowStartMs >= span.toMs();
@@ -149,18 +143,13 @@ public final class PartitionCensusBuilder {
     unstamped = null;
   }
 
-  /**
-   * Markers, and aborted or malformed records, show no stamp, so they may be in any window that
-   * they border.
-   */
+  /** Markers and aborted records show no stamp, so they may be in any window that they border. */
   private void skipTo(long offset, long lastWindowMs) {
     if (offset > nextOffset) {
       WindowRange bordering = new WindowRange(windowStartMs, lastWindowMs + 1).intersect(span);
       for (long start : bordering.windows(job.windowLengthMs())) {
         window(start).addOtherOffsets(offset - nextOffset);
-        window(start).addMalformed(malformedSinceLastRecord);
       }
-      malformedSinceLastRecord = 0;
     }
   }
 

@@ -37,7 +37,6 @@ public final class WindowTruth {
   private final Map<String, Long> foreignByQuery = new HashMap<>();
 
   private long otherOffsets;
-  private long malformed;
   private long acknowledged;
   private boolean mayHoldUnplaced;
   private long admitByMs = Long.MAX_VALUE;
@@ -68,11 +67,6 @@ public final class WindowTruth {
   /** Notes transaction markers and aborted records that may lie in this window. */
   public void addOtherOffsets(long count) {
     otherOffsets += count;
-  }
-
-  /** Notes how many of those other offsets may be malformed records, which are invalid events. */
-  void addMalformed(long count) {
-    malformed += count;
   }
 
   /** Notes events that the log acknowledged for this window, whether or not it still has them. */
@@ -107,7 +101,6 @@ public final class WindowTruth {
     other.invalidByQuery.forEach((query, more) -> invalidByQuery.merge(query, more, Long::sum));
     other.foreignByQuery.forEach((query, more) -> foreignByQuery.merge(query, more, Long::sum));
     otherOffsets += other.otherOffsets;
-    malformed += other.malformed;
     acknowledged += other.acknowledged;
     mayHoldUnplaced |= other.mayHoldUnplaced;
   }
@@ -132,10 +125,6 @@ public final class WindowTruth {
 
   public long invalid(Query query) {
     return invalid + invalidByQuery.getOrDefault(query.name(), 0L);
-  }
-
-  public long mostInvalid(Query query) {
-    return invalid(query) + malformed;
   }
 
   /** The most offsets that the window can span. It is above {@link #events} if transactional. */
@@ -199,7 +188,6 @@ public final class WindowTruth {
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> invalidByQuery,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> foreignByQuery,
       long otherOffsets,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) long malformed,
       long acknowledged,
       boolean mayHoldUnplaced,
       long admitByMs,
@@ -219,7 +207,6 @@ public final class WindowTruth {
         invalidByQuery,
         foreignByQuery,
         otherOffsets,
-        malformed,
         acknowledged,
         mayHoldUnplaced,
         admitByMs,
@@ -234,7 +221,6 @@ public final class WindowTruth {
     truth.invalidByQuery.putAll(saved.invalidByQuery());
     truth.foreignByQuery.putAll(saved.foreignByQuery());
     truth.otherOffsets = saved.otherOffsets();
-    truth.malformed = saved.malformed();
     truth.acknowledged = saved.acknowledged();
     truth.mayHoldUnplaced = saved.mayHoldUnplaced();
     truth.admitByMs = saved.admitByMs();
