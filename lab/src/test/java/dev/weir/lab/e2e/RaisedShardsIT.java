@@ -111,7 +111,7 @@ class RaisedShardsIT {
       String raised =
           site.jobText()
               .replace("shards: 2", "shards: 3")
-              .replaceFirst("(?s)  recent:.*?SECOND\\), campaign_id\n", "");
+              .replaceFirst("(?s)  devices:.*?SECOND\\), campaign_id\n", "");
 
       Site.succeed(site.start("apply", "--job", site.write("raised.yaml", raised)));
 
