@@ -8,6 +8,22 @@ Found by an independent trial of queries.
 
 **Fix.** Matching a long text notes progress too (`MatchProgress`): before each `LIKE` or backtracking search, and every 4,096 characters that RE2/J reads.
 
-**What is left.** The event takes as long as it did, so the reader's other input is shed or missing meanwhile, and flagged.
+**The event still held its reader up**, and all of that thread's other partitions. Backtracking spent its 40 steps for each character, and then RE2/J began again.
 
-**Test.** `SlowEventTest`, which was expected to fail. It now decodes on a worker thread, as a node does.
+| Option | Verdict |
+|---|---|
+| Make long texts invalid | Refuses events that are answered rightly today |
+| Leave an event part-way | Generated code cannot be suspended, and the event's own partition would still wait |
+| **Remember RE2/J's steps** | Chosen, for texts of 64 KiB or more. `AutomatonSearch` builds a deterministic automaton from RE2/J's own program as it reads |
+
+| `[a-z]+0/[0-9]+` on 16 MiB, three times in one JVM on crowded cores | Before, s | After, s |
+|---|--:|--:|
+| `REGEXP` | 3.7 | 0.14 to 0.42 |
+| `REGEXP_EXTRACT` | 5.4 to 6.0 | 0.11 to 0.20 |
+| `REGEXP_REPLACE` | 1.8 to 2.0 | 0.18 to 0.21 |
+
+**Cost.** It reads RE2/J's private fields, so a new version of that needs a look. The budget for replacing is now worked out for long texts and not counted, so one at its very edge may get another verdict in replay.
+
+**What is left.** Time still grows with the number of patterns. And a counted gap, as in `a.{20}b.*c`, has a million states, which a crafted text can visit. Such a search falls back to the old ways.
+
+**Tests.** `SlowEventTest`, where the counted gap is expected to fail. `BoundedRegexTest.anAutomaton…` compare it with RE2/J.

@@ -20,8 +20,7 @@ its other work, and fetches the batch again. If the window has been published by
 **Cost.** Each return to such a batch unpacks it from its start. Its window may be `missing_input` until a recount has spent the minutes that it takes.
 A batch of under 64 KiB never reads the clock.
 
-**Still open:** QUERY-22. A single event cannot be left part-way, and one of 16 MiB takes about 1.6 s for each regular expression. No progress is noted meanwhile,
-as `SlowEventTest`, which is expected to fail, shows.
+A [single long event](bug-long-event-ends-node.md) cannot be left part-way.
 
 **Tests.** `FetcherTest.aWalkThatRunsOutOfTimeSaysWhereToGoOn` and `aLongWalkShowsThatItsThreadIsNotStuck`,
 `InputFeedTest.aBatchThatTakesLongIsReadOverManyRoundsAndEachEventOnce`, and `SheddingTest.soItDoesIfBatchesAreLeftPartWay` for replay.

@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.re2j.Pattern;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
-import java.time.Duration;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -33,7 +36,7 @@ class SlowEventTest {
   @Test
   void matchingALongEventAgainstManyPatternsShowsThatItsThreadIsNotStuck() {
     Job job = withManyPatterns("app");
-    byte[] value = event(256 << 10);
+    byte[] value = event("x".repeat(256 << 10));
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
     var started = new CompletableFuture<WorkerThread>();
     var progressInStep = new CompletableFuture<Long>();
@@ -58,19 +61,39 @@ class SlowEventTest {
 
   /** A reader leaves a batch after a second, but only between events. */
   @Test
+  void manyPatternsOnAHugeEventTakeLessThanAFewTakeRe2() {
+    // The first tries may run before the JIT has compiled the search.
+    assertThat(
+            DoubleStream.generate(() -> re2ReadingsForFifteen("[a-z]+", "x".repeat(2 << 20)))
+                .limit(5)
+                .anyMatch(readings -> readings < 5))
+        .isTrue();
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: QUERY-22, many patterns on a huge event hold its reader up",
+      value = "Known issue: QUERY-22, a counted gap lets a huge event outgrow the automaton",
       withExceptions = AssertionError.class)
-  void oneEventHoldsItsReaderForAtMostASecond() {
-    Job job = withManyPatterns("[a-z]+");
+  void soDoPatternsThatCountCharacters() {
+    String text =
+        new Random(1).ints(1 << 18, 'a', 'c').mapToObj(Character::toString).collect(joining());
+
+    assertThat(re2ReadingsForFifteen("a.{20}b.*", text)).isLessThan(5);
+  }
+
+  /** The CPU to decode an event, in units of what RE2/J takes for one of the patterns. */
+  private static double re2ReadingsForFifteen(String start, String text) {
+    Job job = withManyPatterns(start);
     Decoder decoder = Decoders.of(job);
-    byte[] value = event(2 << 20);
+    byte[] value = event(text);
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
-    long beganNs = System.nanoTime();
+    var cpu = ManagementFactory.getThreadMXBean();
 
-    decoder.decode(padded, 0, value.length, new Event(job.fields().size()));
-
-    assertThat(Duration.ofNanos(System.nanoTime() - beganNs)).isLessThan(Duration.ofSeconds(1));
+    long beganNs = cpu.getCurrentThreadCpuTime();
+    assertThat(decoder.decode(padded, 0, value.length, new Event(job.fields().size()))).isNull();
+    long decodedNs = cpu.getCurrentThreadCpuTime();
+    assertThat(Pattern.compile(start + "0/[0-9]+").matcher(text).find()).isFalse();
+    return (double) (decodedNs - beganNs) / (double) (cpu.getCurrentThreadCpuTime() - decodedNs);
   }
 
   private static Job withManyPatterns(String start) {
@@ -81,7 +104,7 @@ class SlowEventTest {
     return JobFile.parse(JOB.formatted(anyMatches));
   }
 
-  private static byte[] event(int characters) {
-    return ("{\"agent\":\"" + "x".repeat(characters) + "\"}").getBytes(UTF_8);
+  private static byte[] event(String text) {
+    return ("{\"agent\":\"" + text + "\"}").getBytes(UTF_8);
   }
 }

@@ -11,6 +11,10 @@ import java.util.List;
  * (journal/other-jobs-faster.md). So a {@link BacktrackingSearch} is tried first, if the pattern
  * has no rare syntax. It gets a fixed number of steps for each character, after which RE2/J starts
  * again.
+ *
+ * <p>A reader cannot leave an event part-way, and both of those can take seconds over a huge one.
+ * So a long text goes first to an {@link AutomatonSearch}, which is too costly to set up for
+ * others.
  */
 final class BoundedRegex {
 
@@ -20,8 +24,16 @@ final class BoundedRegex {
   private static final int SPARE_STEPS_TO_REPLACE = 100_000;
 
   private static final int SHORT_TEXT = 200;
+  private static final int LONG_TEXT = 64 << 10;
+
+  // The budget for replacing is in RE2/J's steps, so an automaton's work is counted in those.
+  private static final int STEPS_PER_CHARACTER_READ = 3;
+  private static final int STEPS_PER_SEARCH = 4;
+
+  private static final String TAKES_TOO_LONG = "replacing would take too long";
 
   private final Pattern linear;
+  private final Re2Program program;
   private final int groupCount;
 
   // Both are null if the pattern is left to RE2/J.
@@ -69,6 +81,7 @@ final class BoundedRegex {
   /** Throws RE2/J's own exception if the pattern is not in RE2's syntax. */
   BoundedRegex(String regex) {
     linear = Re2CaseFix.compile(regex);
+    program = new Re2Program(linear);
     groupCount = linear.groupCount();
     first = RegexStepParser.parse(regex).orElse(null);
     openings = first == null ? null : new RegexOpenings(first);
@@ -95,6 +108,13 @@ final class BoundedRegex {
 
   /** Whether some part of the text matches. */
   boolean isFoundIn(String text) {
+    if (text.length() >= LONG_TEXT) {
+      try {
+        return new AutomatonSearch(program, text, AutomatonSearch.NO_GROUP).find(0);
+      } catch (GaveUp e) {
+        // The other ways need no memory.
+      }
+    }
     try {
       return isPortable() ? search(text).find(0) : linear.matcher(watched(text)).find();
     } catch (GaveUp e) {
@@ -104,6 +124,13 @@ final class BoundedRegex {
 
   /** A group of the first match, or null. */
   String extract(String text, int group) {
+    if (text.length() >= LONG_TEXT && group >= 0 && group <= groupCount) {
+      try {
+        return extractByAutomaton(text, group);
+      } catch (GaveUp e) {
+        // The other ways need no memory.
+      }
+    }
     if (!isPortable() || group < 0 || group > groupCount) {
       return extractLinearly(text, group);
     }
@@ -115,6 +142,13 @@ final class BoundedRegex {
     } catch (GaveUp e) {
       return extractLinearly(text, group);
     }
+  }
+
+  String extractByAutomaton(String text, int group) {
+    AutomatonSearch search = new AutomatonSearch(program, text, group);
+    return search.find(0) && search.start() >= 0
+        ? text.substring(search.start(), search.end())
+        : null;
   }
 
   private BacktrackingSearch search(String text) {
@@ -135,7 +169,14 @@ final class BoundedRegex {
    *     only on the text
    */
   String replaceAll(String text, String replacement) {
-    // Only RE2/J can say whether a long text uses up its budget.
+    if (text.length() >= LONG_TEXT) {
+      try {
+        return replaceByAutomaton(text, replacement);
+      } catch (GaveUp e) {
+        // The other ways need no memory.
+      }
+    }
+    // Backtracking cannot say whether a text uses up its budget.
     if (!isPortable() || text.length() > SHORT_TEXT) {
       return replaceLinearly(text, replacement);
     }
@@ -154,7 +195,25 @@ final class BoundedRegex {
     }
   }
 
-  private String replaceLinearly(String text, String replacement) {
+  String replaceByAutomaton(String text, String replacement) {
+    AutomatonSearch search = new AutomatonSearch(program, text, 0);
+    long stepsLeft = stepsFor(text) + SPARE_STEPS_TO_REPLACE;
+    StringBuilder replaced = new StringBuilder();
+    int copied = 0;
+    for (int from = 0; from <= text.length() && search.find(from); ) {
+      stepsLeft -= STEPS_PER_SEARCH;
+      if (STEPS_PER_CHARACTER_READ * search.charactersRead() > stepsLeft) {
+        throw new IllegalArgumentException(TAKES_TOO_LONG);
+      }
+      replaced.append(text, copied, search.start()).append(replacement);
+      copied = search.end();
+      from = after(text, search.start(), copied);
+      TextFunctions.checkGrowth(replaced.length() - copied);
+    }
+    return replaced.append(text, copied, text.length()).toString();
+  }
+
+  String replaceLinearly(String text, String replacement) {
     try {
       var matcher = linear.matcher(new MeteredText(text, stepsFor(text) + SPARE_STEPS_TO_REPLACE));
       StringBuilder replaced = new StringBuilder();
@@ -168,7 +227,7 @@ final class BoundedRegex {
       }
       return replaced.append(text, copied, text.length()).toString();
     } catch (GaveUp e) {
-      throw new IllegalArgumentException("replacing would take too long", e);
+      throw new IllegalArgumentException(TAKES_TOO_LONG, e);
     }
   }
 

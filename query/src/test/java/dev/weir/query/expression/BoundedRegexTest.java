@@ -1,12 +1,16 @@
 package dev.weir.query.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,71 @@ class BoundedRegexTest {
       }
     }
     assertThat(portable).isGreaterThan(2000);
+  }
+
+  @Test
+  void anAutomatonFindsWhatRe2FindsWhateverTheSyntax() {
+    Random random = new Random(Long.getLong("weir.seed", 1));
+    List<String> pieces =
+        Stream.concat(
+                PIECES.stream(),
+                Stream.of("(?m)", "(?s)", "(?U)", "\\pL", "\\PL", "é", "😀", "\\A", "\\z"))
+            .toList();
+    int tried = 0;
+    for (int round = 0; round < Integer.getInteger("weir.rounds", 10_000); round++) {
+      String regex =
+          round % 2 == 0 ? any(random, pieces, 1 + random.nextInt(8)) : nested(random, 2);
+      Pattern reference;
+      try {
+        reference = Re2CaseFix.compile(regex);
+      } catch (PatternSyntaxException illFormed) {
+        continue;
+      }
+      BoundedRegex bounded = new BoundedRegex(regex);
+      for (int i = 0; i < 6; i++, tried++) {
+        String text = any(random, i < 3 ? CHARACTERS : ODD_CHARACTERS, random.nextInt(12));
+        Matcher expected = reference.matcher(text);
+        boolean found = expected.find();
+        for (int group = 0; group <= reference.groupCount(); group++) {
+          assertThat(bounded.extractByAutomaton(text, group))
+              .as("group %d of %s in '%s'", group, regex, text)
+              .isEqualTo(found ? expected.group(group) : null);
+        }
+        assertThat(bounded.replaceByAutomaton(text, "#"))
+            .as("replacing %s in '%s'", regex, text)
+            .isEqualTo(bounded.replaceLinearly(text, "#"));
+      }
+    }
+    assertThat(tried).isGreaterThan(30_000);
+  }
+
+  /** Each match reads to the end of its line. Replay needs earlier builds' verdicts. */
+  @Test
+  void anAutomatonUsesUpTheBudgetForReplacingWhenRe2Does() {
+    BoundedRegex regex = new BoundedRegex(".*z|[ab]");
+    Set<Boolean> verdicts = new HashSet<>();
+    for (int line = 14; line < 26; line++) {
+      String text = ("a".repeat(line) + "\n").repeat(4000);
+      boolean fits = catchThrowable(() -> regex.replaceLinearly(text, "")) == null;
+      assertThat(catchThrowable(() -> regex.replaceByAutomaton(text, "")) == null)
+          .as("lines of %d", line)
+          .isEqualTo(fits);
+      verdicts.add(fits);
+    }
+    assertThat(verdicts).hasSize(2);
+  }
+
+  @Test
+  void aLongTextIsStillSearchedIfItsAutomatonOutgrowsItsMemory() {
+    String match = "a" + "b".repeat(20) + "c";
+    String text = any(new Random(1), List.of("a", "b"), 100_000);
+    BoundedRegex regex = new BoundedRegex("a[ab]{20}c");
+
+    assertThatThrownBy(() -> regex.extractByAutomaton(text, 0))
+        .isInstanceOf(BacktrackingSearch.GaveUp.class);
+    assertThat(regex.isFoundIn(text)).isFalse();
+    assertThat(regex.extract(text + match, 0)).isEqualTo(match);
+    assertThat(regex.replaceAll(text + match, "")).isEqualTo(text);
   }
 
   @Test
