@@ -2,12 +2,14 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.AwaitedSchemas;
+import dev.weir.core.recount.ExpiryEdge;
 import dev.weir.core.recount.LaterEdgeFinder;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.SchemaMiss;
+import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.Metric;
@@ -69,6 +71,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private final Counter exact;
   private final Counter unrecountable;
   private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
+  private final ExpiryEdge expiry = new ExpiryEdge();
   private final Map<Long, WindowRecountState> inHand = new HashMap<>();
 
   /** The windows in hand that are not yet requested, each with the later one that it waits for. */
@@ -218,7 +221,10 @@ final class RecountCoordinator implements WorkerThread.Task {
     return live.get()
         .replicas()
         .inputGaps()
-        .map(gaps -> backlog.next(WINDOWS_IN_HAND, ms -> !gaps.awaitsAcceptance(ms, endOf(ms))))
+        .map(
+            gaps ->
+                expiry.next(
+                    backlog, WINDOWS_IN_HAND, ms -> !gaps.awaitsAcceptance(ms, endOf(ms)), nowMs()))
         .orElse(List.of());
   }
 
@@ -282,12 +288,16 @@ final class RecountCoordinator implements WorkerThread.Task {
       LOG.debug("Searched for stragglers before {}", Instant.ofEpochMilli(windowMs));
     } else if (window.obstacle().isPresent()) {
       unrecountable.increment();
+      if (window.obstacle().get() == UnrecountableReason.INPUT_DELETED) {
+        expiry.foundDeleted(windowMs, nowMs());
+      }
       LOG.warn(
           "The window at {} cannot be recounted, so its result and bounds stand: {}",
           Instant.ofEpochMilli(windowMs),
           window.obstacle().get().explanation());
     } else {
       exact.increment();
+      expiry.recounted(windowMs, nowMs());
       LOG.debug("Recounted the window at {}", Instant.ofEpochMilli(windowMs));
     }
     if (window.followsStragglers()) {
