@@ -22,8 +22,12 @@ The price is that a registry's outage now holds such a job up, as an open transa
 have meant knowing which of them overlap before all have come. Instead, once memory is full, the oldest window's further partials keep only their offsets there.
 Their sums go to a temporary file (`SumsSpool`), which is dropped when the window is published. That costs disk, and only under `--exact`.
 
+**A full disk** still had such a window flagged. Sums that the file has no room for now stay in the partials topic, and are fetched by their offset when they are added (`TopicBackedSpool`).
+That costs a round trip for each. It was tested in parts, and not on real processes.
+
 **What is left.** Offsets take about 300 bytes a partial, and 48 for each further partition. They have a quarter as much memory as partials do, so for each 100 MB
-of that a window can spill some 80,000 partials of one partition, or 1,300 of 400. Beyond that, or with under 256 MiB of disk left, it is flagged as before.
+of that a window can spill some 80,000 partials of one partition, or 1,300 of 400. Beyond that it is flagged as before.
+Joining a reader's adjoining partials would shrink them. It was not built, since a rescue starts from any of their ends, and the choice among overlapping ones needs each.
 It was suspected that such a window waits for ever if it is a version's last. It does not: a partial that is refused still counts as its reader's progress.
 
-**Tests.** `MergerTest.aMergerThatWaitsForAll…`, `RescueTest.aReaderThatNeverSheds…`, `SpilledWindowTest`, `FileSumsSpoolTest`.
+**Tests.** `MergerTest.aMergerThatWaitsForAll…`, `RescueTest.aReaderThatNeverSheds…`, `SpilledWindowTest`, `FileSumsSpoolTest`, `TopicBackedSpoolTest`.

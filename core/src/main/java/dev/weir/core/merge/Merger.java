@@ -155,7 +155,7 @@ public final class Merger {
     PendingWindow window = windows.get(windowMs);
     boolean isNew = window.wants(partial, windows.partitions);
     if (isNew) {
-      window.add(memory.hold(partial, learner::catchUp), offset);
+      window.add(memory.hold(partial, offset, learner::catchUp), offset);
     }
     window.heardMs = nowMs;
     if (schedule.isLate(windowMs, nowMs)) {

@@ -3,6 +3,8 @@ package dev.weir.core.merge;
 import dev.weir.core.sample.Partial;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Where a {@link Merger} puts its partials, and how many it may hold. With its oldest window it may
@@ -62,10 +64,11 @@ final class PartialMemory {
    *
    * @param beforeReuse is run before anything that a released window held is overwritten
    */
-  Partial hold(Partial partial, Runnable beforeReuse) {
+  Partial hold(Partial partial, long offset, Runnable beforeReuse) {
     Partial held = partial;
     if (spills(partial)) {
-      held = partial.withSumsIn(spool::add);
+      long id = partial.header().id();
+      held = partial.withSumsIn(sums -> spool.add(sums).or(() -> leaveInTopic(id, offset)));
       hasSpilled = true;
     } else if (bytesOf(partial.windowMs()) >= PartialSlabs.WORTHWHILE_BYTES) {
       beforeReuse.run();
@@ -73,6 +76,15 @@ final class PartialMemory {
     }
     count(held.windowMs(), held.bytes());
     return held;
+  }
+
+  /** One that has gone from there has no sums, and so is discarded as unreadable. */
+  private Optional<Supplier<byte[]>> leaveInTopic(long id, long offset) {
+    return spool.leaveInTopic(offset).map(again -> () -> sumsOf(again.get(), id));
+  }
+
+  private static byte[] sumsOf(Optional<Partial> found, long id) {
+    return found.filter(it -> it.header().id() == id).map(Partial::sumsAsBytes).orElse(new byte[0]);
   }
 
   /** Half of the oldest window's extra memory is kept for the offsets of spilled partials. */

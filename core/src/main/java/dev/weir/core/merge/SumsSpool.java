@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.sample.Partial;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -11,6 +12,14 @@ public interface SumsSpool {
 
   /** Stores a partial's sums, and gives what reads them back; empty if there is no room. */
   Optional<Supplier<byte[]>> add(byte[] sums);
+
+  /**
+   * What fetches the partial at an offset of the partials topic again, unless it has gone. It is
+   * empty if this spool cannot do that.
+   */
+  default Optional<Supplier<Optional<Partial>>> leaveInTopic(long offset) {
+    return Optional.empty();
+  }
 
   /** Says that nothing added so far will be read again. */
   default void clear() {}

@@ -113,7 +113,7 @@ public final class Partial {
     return new Partial(header, counts, ranges, invalid, strata, sums, in.hasMore() && in.flag());
   }
 
-  private byte[] sumsAsBytes() {
+  public byte[] sumsAsBytes() {
     WireReader in = sums.read();
     return in.bytes(in.remaining());
   }

@@ -11,7 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merger that waits for all has a fifth of the memory that each window's partials take. */
 class SpilledWindowTest {
@@ -23,10 +24,11 @@ class SpilledWindowTest {
           PARTITIONS,
           Job.Bounds.LEARNED);
   private final List<byte[]> spooled = new ArrayList<>();
+  private final List<Partial> topic = new ArrayList<>();
 
-  @Test
-  void itsResultsAreThoseOfAMergerWithRoomForAll() {
-    List<Partial> topic = new ArrayList<>();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, Integer.MAX_VALUE})
+  void itsResultsAreThoseOfAMergerWithRoomForAll(int partialsThatFitOnDisk) {
     List<Merger.Draft> wanted = new ArrayList<>();
     for (int n = 0; n < 2; n++) {
       wanted.add(job.next(AdJob.Reading.ALL));
@@ -36,7 +38,7 @@ class SpilledWindowTest {
     var settings = new Merger.Settings(0, true, wanted.get(0).sums().room(), maxBytes);
     var ledger = PublicationLedger.startingAt(window(0));
     var merger = new Merger(job.compiled, settings, ledger, PARTITIONS, 0);
-    merger.spillsTo(new Spool());
+    merger.spillsTo(new Spool(partialsThatFitOnDisk));
     long nowMs = window(100) + 5000;
 
     for (int n = 0; n < 2; n++) {
@@ -54,9 +56,23 @@ class SpilledWindowTest {
   }
 
   private final class Spool implements SumsSpool {
+    private final int room;
+
+    Spool(int room) {
+      this.room = room;
+    }
+
+    @Override
+    public Optional<Supplier<Optional<Partial>>> leaveInTopic(long offset) {
+      return Optional.of(() -> Optional.of(topic.get((int) offset)));
+    }
+
     @Override
     public Optional<Supplier<byte[]>> add(byte[] sums) {
       int place = spooled.size();
+      if (place == room) {
+        return Optional.empty();
+      }
       spooled.add(sums);
       return Optional.of(() -> spooled.get(place));
     }

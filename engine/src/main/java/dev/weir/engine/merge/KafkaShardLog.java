@@ -33,6 +33,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.connect.StockClients;
 import dev.weir.kafka.follow.PartitionTail;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.TopicLeadersProbe;
@@ -91,7 +92,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final TransactionalId changersId;
 
   private final PlanSender plans = new PlanSender(this::sendPlan);
-  private final SumsSpool spool = new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir")));
+  private final SumsSpool spool;
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private final RestoreWatcher restores;
   private Node broker;
@@ -124,6 +125,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     this.context = context;
     this.shard = shard;
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
+    spool =
+        new TopicBackedSpool(
+            new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir"))),
+            () -> new TopicReader(context.kafka()),
+            new TopicPartition(context.topics().partials(), shard));
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
     inputProbe = new TopicLeadersProbe(context.kafka());
