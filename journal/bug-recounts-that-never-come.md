@@ -33,8 +33,8 @@ A node then holds up to a fifth more cuts. Such a recount always says `cut_by`.
 
 **A backlog beyond those cuts** was still marked as lost, which refused its bills for good. A reader that resumed at an offset before the oldest cut
 that it knew took the batches there for unsound. It now withdraws that window and seeks the next, so the windows without cuts are only
-doubted, and recounts settle them. Their results are `missing_input` with no upper bound. Giving live readers the old cuts would avoid that, but
-each reads many partitions at once, at different times, so one stretch of old cuts would not serve it. On Kafka, with a node that was built to hold 64 cuts,
+doubted, and recounts settle them. Their results had no upper bound,
+until live readers [got the old cuts too](bug-long-backlog.md). On Kafka, with a node that was built to hold 64 cuts,
 a `--start` 150 windows back and an outage of 80 gave an exact recount of every flagged window, and a bill of all 683 events.
 
 **Tests.** `PastCutsTest`, `CutInputLogTest.aBacklogWhoseCutsAreForgottenIsLeftToRecountsAndNotTakenForLost`,

@@ -74,6 +74,11 @@ public record AcceptedCuts(
     return Math.max(FEWEST_ENTRIES_EACH, mostEntries / Math.max(1, partitionCount));
   }
 
+  /** Whether a partition has so many cuts that older ones may have made way for them. */
+  public boolean mayHaveDroppedAny(int partition) {
+    return of(partition).size() > entriesEach(partitions.size()) / 2;
+  }
+
   /**
    * These cuts, or a fresh start at offset 0 if the input has been created again with another id.
    */

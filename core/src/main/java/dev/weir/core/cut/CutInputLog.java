@@ -29,11 +29,21 @@ public final class CutInputLog implements InputLog {
   /** The offsets before {@code end} could be read at {@code seenMs}, before a boundary. */
   private record Sighting(long boundaryMs, long end, long seenMs) {}
 
+  /** Forgotten cuts that a cursor is reading by. */
+  private record OldCuts(PartitionCuts cuts, long usedMs) {
+    boolean cover(long offset) {
+      return cuts.first().offset() <= offset && offset <= cuts.lastOffset();
+    }
+  }
+
+  private static final long OLD_CUTS_KEPT_MS = 60_000;
+
   private final UntimedInputLog log;
   private final CutSchedule schedule;
   private final NodeSightings ofNode;
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
+  private final Map<Integer, OldCuts> oldCuts = new HashMap<>();
 
   /** By partition, the last offset at which the log answered a fetch. */
   private final Map<Integer, Long> answeredAt = new HashMap<>();
@@ -91,14 +101,39 @@ public final class CutInputLog implements InputLog {
   }
 
   @Override
+  public boolean recallCuts(int partition, long fromMs, long toMs) {
+    OldCuts held = oldCuts.get(partition);
+    if (held != null && log.nowMs() - held.usedMs() > OLD_CUTS_KEPT_MS) {
+      oldCuts.remove(partition);
+    }
+    PartitionCuts latest = log.cuts().of(partition);
+    if (latest.isEmpty() || fromMs >= latest.first().untilMs()) {
+      return true;
+    }
+    Optional<AcceptedCuts> found = log.cutsBetween(partition, fromMs, toMs);
+    if (found.isPresent() && found.get().of(partition).offsetAt(fromMs).isPresent()) {
+      oldCuts.put(partition, new OldCuts(found.get().of(partition), log.nowMs()));
+    } else if (found.isPresent()) {
+      oldCuts.remove(partition);
+    }
+    return found.isPresent();
+  }
+
+  @Override
   public boolean isBeforeKnownCuts(int partition, long offset) {
-    PartitionCuts cuts = log.cuts().of(partition);
+    OldCuts old = oldCuts.get(partition);
+    return isBefore(log.cuts().of(partition), offset) && (old == null || !old.cover(offset));
+  }
+
+  private static boolean isBefore(PartitionCuts cuts, long offset) {
     return !cuts.isEmpty() && offset < cuts.first().offset();
   }
 
   @Override
   public OptionalLong recordedOffset(int partition, long boundaryMs) {
-    return log.cuts().of(partition).offsetAt(boundaryMs);
+    OptionalLong known = log.cuts().of(partition).offsetAt(boundaryMs);
+    OldCuts old = oldCuts.get(partition);
+    return known.isEmpty() && old != null ? old.cuts().offsetAt(boundaryMs) : known;
   }
 
   @Override
@@ -188,15 +223,27 @@ public final class CutInputLog implements InputLog {
   }
 
   private Fetched<EventBatch> place(Want want, Fetched<?> fetched) {
-    PartitionCuts cuts = log.cuts().of(want.partition());
-    Sighting open = saw(want.partition(), cuts, fetched.visibleEnd());
+    PartitionCuts latest = log.cuts().of(want.partition());
+    Sighting open = saw(want.partition(), latest, fetched.visibleEnd());
+    OldCuts old = oldCuts.get(want.partition());
+    if (old == null || !isBefore(latest, want.offset())) {
+      return place(want, fetched, latest, open, open.end());
+    }
+    return old.cover(want.offset())
+        ? place(want, fetched, old.cuts(), open, old.cuts().lastOffset())
+        : Fetched.failed(Outcome.RETRY);
+  }
+
+  /** Places the offsets before {@code end}. */
+  private Fetched<EventBatch> place(
+      Want want, Fetched<?> fetched, PartitionCuts cuts, Sighting open, long end) {
     List<EventBatch> placed = new ArrayList<>();
     long at = want.offset();
     int epoch = want.lastEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
     for (EventBatch batch : fetched.batches()) {
-      while (at < Math.min(batch.nextOffset(), open.end())) {
+      while (at < Math.min(batch.nextOffset(), end)) {
         Stretch stretch = cuts.stretchOf(at);
-        long to = Math.min(stretch.to(), open.end());
+        long to = Math.min(stretch.to(), end);
         boolean isGap = at < batch.baseOffset();
         EventBatch part =
             isGap
@@ -213,7 +260,7 @@ public final class CutInputLog implements InputLog {
     if (next.from() == at && next.windowMs() > 0) {
       placed.add(new ArrivalTimedBatch(new EmptyBatch(at, at, epoch), next.windowMs(), true));
     }
-    long corruptUntil = at < open.end() ? fetched.corruptUntil() : -1;
+    long corruptUntil = at < end ? fetched.corruptUntil() : -1;
     return new Fetched<>(Outcome.READ, placed, Math.max(at, open.end()), corruptUntil);
   }
 
@@ -256,7 +303,8 @@ public final class CutInputLog implements InputLog {
    */
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    AcceptedCuts accepted = log.cuts();
+    Map<Question, Optional<AcceptedCuts>> known = new HashMap<>();
+    questions.forEach(q -> known.put(q, log.cutsBetween(q.partition(), q.timeMs(), q.timeMs())));
     log.extents(
         questions.stream().map(Question::partition).toList(),
         extents -> {
@@ -264,7 +312,12 @@ public final class CutInputLog implements InputLog {
           for (Question question : questions) {
             Optional.ofNullable(extents.get(question.partition()))
                 .filter(extent -> !isOutdated(broker, question.leaderEpoch(), extent.leaderEpoch()))
-                .flatMap(extent -> place(question, accepted.of(question.partition()), extent))
+                .flatMap(
+                    extent ->
+                        known
+                            .get(question)
+                            .flatMap(
+                                cuts -> place(question, cuts.of(question.partition()), extent)))
                 .ifPresent(place -> places.put(question.partition(), place));
           }
           handler.accept(places);

@@ -255,7 +255,7 @@ public final class PartitionCuts {
     return false;
   }
 
-  private int size() {
+  int size() {
     return isEmpty() ? 0 : earlierCount + 1;
   }
 

@@ -28,6 +28,14 @@ public interface UntimedInputLog {
   /** The cuts that have been recorded so far. */
   AcceptedCuts cuts();
 
+  /**
+   * The same, or older cuts if those between two boundaries are forgotten in a partition. It is
+   * empty while they are being read again.
+   */
+  default Optional<AcceptedCuts> cutsBetween(int partition, long fromMs, long toMs) {
+    return Optional.of(cuts());
+  }
+
   /** See {@link InputLog#leaderOf}. */
   Optional<Leader> leaderOf(int partition);
 

@@ -147,7 +147,8 @@ final class FetchScheduler {
           fetchedTo.remove(cursor);
           arrivals.removeIf(arrival -> arrival.cursor() == cursor);
         }
-        if (seenEnds.allows(cursor, leader.get(), nowMs)) {
+        if (seenEnds.allows(cursor, leader.get(), nowMs)
+            && log.recallCuts(cursor.partition(), cursor.windowMs(), cursor.windowEndMs())) {
           byLeader
               .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
               .add(new Led(cursor, leader.get().epoch()));

@@ -157,6 +157,11 @@ public interface InputLog {
     return false;
   }
 
+  /** Whether the window between two boundaries can be read yet. Its cuts may be on their way. */
+  default boolean recallCuts(int partition, long fromMs, long toMs) {
+    return true;
+  }
+
   /** Where a window starts in a partition, if windows are cut at recorded offsets and it is. */
   default OptionalLong recordedOffset(int partition, long boundaryMs) {
     return OptionalLong.empty();

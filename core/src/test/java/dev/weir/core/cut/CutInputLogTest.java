@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -164,6 +165,24 @@ class CutInputLogTest {
   }
 
   @Test
+  void aBacklogWhoseCutsAreForgottenWaitsForThemAndIsReadWhole() {
+    log.end = 5000;
+    log.nowMs = window(5);
+    log.batchOffsets = 100;
+    log.cuts = Cuts.table(read(3, 3000), read(4, 4000), read(5, 5000));
+    log.older = windowMs -> Optional.empty();
+    runUntil(window(5) + 2000, 0);
+    AcceptedCuts first = Cuts.table(read(0, 0), read(1, 700), read(2, 700));
+    AcceptedCuts second = Cuts.table(read(2, 700), read(3, 3000));
+    log.older = windowMs -> Optional.of(windowMs < window(2) ? first : second);
+    runUntil(window(5) + 5000, 0);
+
+    assertThat(List.of(used(0), used(1), used(2), used(3)))
+        .containsExactly(whole(0, 700), whole(700, 700), whole(700, 3000), whole(3000, 4000));
+    assertThat(losses).isEmpty();
+  }
+
+  @Test
   void aWindowThatBeginsWhereTheLogDoesHasLostNothing() {
     log.start = log.end = 50;
     log.cuts = Cuts.table(read(0, 50));
@@ -282,6 +301,7 @@ class CutInputLogTest {
   private static final class OnePartition implements UntimedInputLog {
     final List<Runnable> answers = new ArrayList<>();
     AcceptedCuts cuts = Cuts.table(read(0, 0));
+    LongFunction<Optional<AcceptedCuts>> older = windowMs -> Optional.of(cuts);
     long nowMs = window(0);
     long start;
     long end;
@@ -357,6 +377,12 @@ class CutInputLogTest {
     @Override
     public AcceptedCuts cuts() {
       return cuts;
+    }
+
+    @Override
+    public Optional<AcceptedCuts> cutsBetween(int partition, long fromMs, long toMs) {
+      boolean isForgotten = cuts.of(0).reaches(fromMs) && cuts.of(0).offsetAt(fromMs).isEmpty();
+      return isForgotten ? older.apply(fromMs) : Optional.of(cuts);
     }
 
     @Override

@@ -92,6 +92,13 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   }
 
   @Override
+  public Optional<AcceptedCuts> cutsBetween(int partition, long fromMs, long toMs) {
+    return pastCuts.isEmpty() && cuts.hadNoRoomFor(partition, fromMs)
+        ? cuts.backlog().between(fromMs, toMs)
+        : Optional.of(cuts());
+  }
+
+  @Override
   public boolean mayTrustUnseen(long windowMs) {
     return setup.settings().mayTrustUnseen(windowMs);
   }

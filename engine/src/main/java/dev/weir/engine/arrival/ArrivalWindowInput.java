@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.InterruptException;
 
 /**
  * An input with windows by arrival. While it is open it takes part in cutting the topic, and it
@@ -26,6 +28,7 @@ import org.apache.kafka.clients.admin.Admin;
 public final class ArrivalWindowInput implements InputSource {
   private static final long CUT_PROPAGATION_MS = 100;
   private static final long PATIENCE_MS = 5000;
+  private static final long OLD_CUTS_PATIENCE_MS = 1000;
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final InputSourceContext setup;
@@ -89,10 +92,24 @@ public final class ArrivalWindowInput implements InputSource {
     long windowMs = result.windowMs();
     long dueMs = cuts.schedule().missedMs(windowEndMs) + CUT_PROPAGATION_MS;
     long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
-    AcceptedCuts accepted = cuts.await(now -> now.reaches(windowEndMs), waitMs);
+    AcceptedCuts latest = cuts.await(now -> now.reaches(windowEndMs), waitMs);
+    AcceptedCuts accepted = recalled(latest, windowMs, windowEndMs);
     LongFunction<CutDoubt> doubtAt =
         ms -> ms == windowMs ? accepted.doubtAt(ms) : accepted.doubtAtEndOf(result.used(), ms);
     return asRecorded(windowMs, edges(accepted, windowMs, windowEndMs, doubtAt));
+  }
+
+  /** Live windows wait meanwhile, so if old cuts are slow to come a result says it lacks them. */
+  private AcceptedCuts recalled(AcceptedCuts latest, long fromMs, long toMs) {
+    if (IntStream.range(0, latest.partitions().size())
+        .noneMatch(p -> cuts.hadNoRoomFor(p, fromMs))) {
+      return latest;
+    }
+    try {
+      return cuts.backlog().await(fromMs, toMs, OLD_CUTS_PATIENCE_MS).orElse(latest);
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
   }
 
   @Override

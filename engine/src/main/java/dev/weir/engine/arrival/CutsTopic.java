@@ -6,16 +6,20 @@ import dev.weir.core.cut.NodeSightings;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -36,6 +40,9 @@ final class CutsTopic implements WorkerThread.Task {
   private final TopicPartition partition;
   private final CutsTopicReader reader;
   private final PastCuts past;
+  private final ExecutorService backlogReader =
+      Executors.newCachedThreadPool(new DaemonThreads("backlog-cuts"));
+  private final BacklogCuts backlog;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
   private final NodeSightings sightings = new SharedSightings();
@@ -50,7 +57,10 @@ final class CutsTopic implements WorkerThread.Task {
             timeMs -> setup.history().get().jobAt(timeMs).windowLengthMs());
     partition = new TopicPartition(setup.topics().cuts(), 0);
     reader = reader(setup, 5000);
-    past = new PastCuts(() -> reader(setup, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
+    Supplier<PastCuts> readings =
+        () -> new PastCuts(() -> reader(setup, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
+    past = readings.get();
+    backlog = new BacklogCuts(readings, this::accepted, backlogReader);
     // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.
     producer =
         kafka.producer(
@@ -102,6 +112,7 @@ final class CutsTopic implements WorkerThread.Task {
     var next = new AtomicReference<>(accepted);
     reader.poll(cut -> next.set(next.get().plus(cut)));
     publish(next.get());
+    backlog.dropIfUnused();
   }
 
   private synchronized void publish(AcceptedCuts next) {
@@ -126,6 +137,17 @@ final class CutsTopic implements WorkerThread.Task {
   /** For any thread. */
   PastCuts past() {
     return past;
+  }
+
+  /** For any thread. */
+  BacklogCuts backlog() {
+    return backlog;
+  }
+
+  /** Whether the topic may have a cut that there was no room to remember. For any thread. */
+  boolean hadNoRoomFor(int inputPartition, long boundaryMs) {
+    return past.isForgotten(inputPartition, boundaryMs)
+        && (reader.hasSkipped() || accepted.mayHaveDroppedAny(inputPartition));
   }
 
   /** The cuts that have won so far. For any thread. */
@@ -157,5 +179,6 @@ final class CutsTopic implements WorkerThread.Task {
     producer.close(Duration.ZERO);
     reader.close();
     past.close();
+    backlogReader.shutdownNow();
   }
 }

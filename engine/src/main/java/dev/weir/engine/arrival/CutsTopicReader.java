@@ -38,6 +38,7 @@ final class CutsTopicReader implements AutoCloseable {
 
   private long firstBoundaryMs;
   private volatile long firstTakenAtMs;
+  private volatile boolean hasSkipped;
 
   /** Whether it has passed a batch that no replica has, and has yet to make up for it. */
   private boolean lacksCuts;
@@ -53,6 +54,7 @@ final class CutsTopicReader implements AutoCloseable {
     long start = topic.start(partition);
     endAtStart = topic.end(partition);
     long from = Math.max(start, endAtStart - records);
+    hasSkipped = from > start;
     mayHaveMissedWinner = from > 0;
     firstBoundaryMs = Long.MAX_VALUE;
     firstTakenAtMs = from == 0 ? Long.MAX_VALUE : 0;
@@ -65,6 +67,11 @@ final class CutsTopicReader implements AutoCloseable {
    */
   long firstTakenAtMs() {
     return firstTakenAtMs;
+  }
+
+  /** Whether it began after records that the topic still had. For any thread. */
+  boolean hasSkipped() {
+    return hasSkipped;
   }
 
   /** Whether it has read all that the topic held at its start. */

@@ -70,7 +70,8 @@ final class PastCuts implements AutoCloseable {
     CutDoubt all = CutDoubt.NONE;
     for (int partition = 0; partition < known.partitions().size(); partition++) {
       var cuts =
-          (isForgotten(partition, boundaryMs) ? read(partition, boundaryMs) : known).of(partition);
+          (isForgotten(partition, boundaryMs) ? read(partition, boundaryMs, boundaryMs) : known)
+              .of(partition);
       if (!known.reaches(boundaryMs) || cuts.offsetAt(boundaryMs).isPresent()) {
         all = all.plus(cuts.doubtAt(boundaryMs));
       }
@@ -78,10 +79,16 @@ final class PastCuts implements AutoCloseable {
     return all;
   }
 
-  private synchronized AcceptedCuts read(int partition, long boundaryMs) {
+  /** The last boundary of the stretch that it has read. */
+  synchronized long heldToMs() {
+    return stretchToMs;
+  }
+
+  /** As {@link #between}, but it reads until it has them. */
+  synchronized AcceptedCuts read(int partition, long fromMs, long toMs) {
     Optional<AcceptedCuts> found = Optional.empty();
     while (found.isEmpty()) {
-      found = between(partition, boundaryMs, boundaryMs);
+      found = between(partition, fromMs, toMs);
     }
     return found.get();
   }

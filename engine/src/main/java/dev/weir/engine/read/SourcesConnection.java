@@ -303,6 +303,13 @@ final class SourcesConnection implements InputConnection, InputLog {
   }
 
   @Override
+  public boolean recallCuts(int partition, long fromMs, long toMs) {
+    return holding(partition)
+        .map(part -> part.log.recallCuts(ownNumber(partition), fromMs, toMs))
+        .orElse(true);
+  }
+
+  @Override
   public boolean isBeforeKnownCuts(int partition, long offset) {
     return holding(partition)
         .map(part -> part.log.isBeforeKnownCuts(ownNumber(partition), offset))

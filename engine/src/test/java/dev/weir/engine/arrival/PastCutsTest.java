@@ -17,7 +17,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One busy partition, whose offset at each boundary is that boundary's time. */
 class PastCutsTest {
@@ -27,8 +26,8 @@ class PastCutsTest {
   private static final TopicPartition CUTS = new TopicPartition("cuts", 0);
 
   private final List<byte[]> topic = new ArrayList<>();
-  private final PastCuts past =
-      new PastCuts(this::reader, this::latest, new CutSchedule(WINDOW_MS, any -> WINDOW_MS));
+  private final PastCuts past = newPast();
+  private final BacklogCuts backlog = new BacklogCuts(this::newPast, this::latest, Runnable::run);
 
   /** About its part of what a default heap holds for 400 partitions. */
   private AcceptedCuts latest = AcceptedCuts.empty(2500);
@@ -73,13 +72,32 @@ class PastCutsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-27, live readers lack the cuts of a long backlog",
-      withExceptions = AssertionError.class)
-  void liveReadersHaveTheCutsOfADaysOutage() {
+  void liveReadersHaveTheCutsOfADaysOutageAndWaitOnlyForTheFirst() {
     cutUntil(DAY_MS);
+    assertThat(latest.of(0).offsetAt(WINDOW_MS)).isEmpty();
+    assertThat(backlog.between(WINDOW_MS, 2 * WINDOW_MS)).isEmpty();
 
-    assertThat(latest.of(0).offsetAt(WINDOW_MS)).isPresent();
+    for (long atMs = WINDOW_MS; past.isForgotten(0, atMs); atMs += WINDOW_MS) {
+      PartitionCuts cuts = backlog.between(atMs, atMs + WINDOW_MS).orElseThrow().of(0);
+      assertThat(cuts.offsetAt(atMs)).hasValue(atMs);
+      assertThat(cuts.offsetAt(atMs + WINDOW_MS)).hasValue(atMs + WINDOW_MS);
+    }
+    assertThat(readings).isLessThan(25);
+  }
+
+  @Test
+  void aBacklogsCutsAreReadAgainAfterALoss() throws InterruptedException {
+    cutUntil(DAY_MS);
+    assertThat(backlog.await(WINDOW_MS, 20 * WINDOW_MS, 0)).isPresent();
+
+    cut(new WindowBoundaryCut.End(0, 100_000, 1, true));
+
+    PartitionCuts cuts = backlog.await(WINDOW_MS, 20 * WINDOW_MS, 0).orElseThrow().of(0);
+    assertThat(cuts.offsetAt(20 * WINDOW_MS)).hasValue(100_000);
+  }
+
+  private PastCuts newPast() {
+    return new PastCuts(this::reader, this::latest, new CutSchedule(WINDOW_MS, any -> WINDOW_MS));
   }
 
   private void cutUntil(long untilMs) {
