@@ -6,10 +6,7 @@ Found by the independent review of `b3d01f95`.
 
 **How it was found.** Reading, while fixing [the engine for the same input](bug-record-length.md).
 
-**Fix.** `RecordLength` adds up the key, the value and the headers, with none of the engine's code. A consumer does not show two of a record's numbers, so
-one that is far into its batch, and is over the limit by a dozen bytes or less, can still be taken for valid.
-
-**Cost.** A few additions for each record.
+**Fix.** The verifier [reads such a batch by itself](bug-record-length.md), where each record's length is written.
 
 **Test.** `ForgedBatchesIT.verifyAgreesWithResultsOnWhichRecordIsTooLong`.
 

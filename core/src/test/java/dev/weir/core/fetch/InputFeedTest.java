@@ -272,7 +272,7 @@ class InputFeedTest {
                 switch (method.getName()) {
                   case "nowMs" -> nowMs;
                   case "passedMs" -> nowMs - brokerBehindMs;
-                  case "mayTrustUnseen", "isOriginal" -> true;
+                  case "mayTrustUnseen", "isOriginal", "recallCuts" -> true;
                   case "isBeforeKnownCuts" -> false;
                   case "allowedBytesPerMs" -> Double.POSITIVE_INFINITY;
                   case "refresh", "doubt" -> null;
