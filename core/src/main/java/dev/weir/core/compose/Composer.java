@@ -150,7 +150,12 @@ public final class Composer {
     return nextPaneMs;
   }
 
-  /** The version to which that pane belongs. */
+  /** The end of the last pane that it has had. Unlike {@link #nextPaneMs}, it changes nothing. */
+  long addedToMs() {
+    return nextPaneMs;
+  }
+
+  /** The version to which the next pane belongs. */
   public Version version() {
     advanceTo(nextPaneMs);
     return version;

@@ -4,6 +4,7 @@ import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -28,7 +29,11 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   /** No query's name has it. */
   private static final String FINGERPRINT = "#";
 
+  private static final String CROWDED = "too_many_groups";
   private static final String ROOM = "##room ";
+
+  /** Only if the room has changed. Older builds know just the note above. */
+  private static final String ROOMS = "##rooms ";
 
   public static ComposerLedger of(
       long closedMs, List<ComposedWindow> windows, Predicate<ComposedWindow> isLate) {
@@ -50,20 +55,35 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   }
 
   /** The same, from a composer that had so much room for its slices. */
-  ComposerLedger withRoom(long bytes) {
-    return bytes == Composer.LEAST_ROOM_BYTES
-        ? this
-        : new ComposerLedger(
-            closedMs, Stream.concat(notes.stream(), Stream.of(ROOM + bytes)).toList());
+  public ComposerLedger withRooms(RoomHistory rooms) {
+    List<String> all = new ArrayList<>(notes);
+    if (rooms.bytes() != Composer.LEAST_ROOM_BYTES) {
+      all.add(ROOM + rooms.bytes());
+    }
+    if (!rooms.earlier().isEmpty()) {
+      all.add(ROOMS + rooms.toText());
+    }
+    return new ComposerLedger(closedMs, List.copyOf(all));
   }
 
   /** The room with which a replay keeps the same groups. */
-  public long roomBytes() {
+  public RoomHistory rooms() {
+    return noteAfter(ROOMS)
+        .or(() -> noteAfter(ROOM))
+        .map(RoomHistory::parse)
+        .orElse(RoomHistory.always(Composer.LEAST_ROOM_BYTES));
+  }
+
+  private Optional<String> noteAfter(String prefix) {
     return notes.stream()
-        .filter(note -> note.startsWith(ROOM))
-        .mapToLong(note -> Long.parseLong(note.substring(ROOM.length())))
-        .findFirst()
-        .orElse(Composer.LEAST_ROOM_BYTES);
+        .filter(note -> note.startsWith(prefix))
+        .map(note -> note.substring(prefix.length()))
+        .findFirst();
+  }
+
+  /** Whether any of its windows dropped groups. If none did, more room gives the same windows. */
+  public boolean hasCrowdedWindow() {
+    return notes.stream().anyMatch(note -> note.endsWith(FINGERPRINT + CROWDED));
   }
 
   public boolean marksLate(ComposedWindow window) {
@@ -89,7 +109,7 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   }
 
   private static String crowdingOf(ComposedWindow window) {
-    return FINGERPRINT + nameOf(window) + "too_many_groups";
+    return FINGERPRINT + nameOf(window) + CROWDED;
   }
 
   /** False if the published window lacked a pane that this one, composed again, has. */

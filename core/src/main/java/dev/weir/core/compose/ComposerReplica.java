@@ -34,6 +34,9 @@ public final class ComposerReplica {
   /** Version 1 is read alike. */
   private static final int SNAPSHOT_VERSION = 2;
 
+  /** It begins with a {@link RoomHistory}. */
+  private static final int SNAPSHOT_WITH_ROOMS = 3;
+
   private static final int FEWEST_PANES_BETWEEN_SNAPSHOTS = 8;
   private static final int MOST_PANES_BETWEEN_SNAPSHOTS = 1000;
 
@@ -80,6 +83,7 @@ public final class ComposerReplica {
   private final ComposerPatience patience = new ComposerPatience();
 
   private Composer composer;
+  private RoomHistory rooms;
   private PaneAssembler assembler;
   private Optional<LeadIn> leadIn = Optional.empty();
   private Optional<PendingLeadOuts> leadOuts = Optional.empty();
@@ -202,6 +206,7 @@ public final class ComposerReplica {
 
   private void restore(Optional<byte[]> snapshot) {
     if (snapshot.flatMap(bytes -> WireReader.parse(bytes, this::readSnapshot)).isEmpty()) {
+      rooms = RoomHistory.always(setup.roomBytes());
       begin(newComposer(), Collections.nCopies(setup.feeds(), 0L));
     }
     List<Long> offsets = assembler.resumeOffsets();
@@ -214,9 +219,13 @@ public final class ComposerReplica {
   /** Null if it is of another version of Weir. */
   private Composer readSnapshot(WireReader in) {
     long version = in.number();
-    if (version < 1 || version > SNAPSHOT_VERSION) {
+    if (version < 1 || version > SNAPSHOT_WITH_ROOMS) {
       return null;
     }
+    RoomHistory saved =
+        version == SNAPSHOT_WITH_ROOMS
+            ? RoomHistory.parse(in.text())
+            : RoomHistory.always(setup.roomBytes());
     List<Long> offsets = ofOwnFeeds(in.list(WireReader::number));
     Composer restored = newComposer().read(in);
     boolean hasLeadIn = in.remaining() > Integer.BYTES; // More than the checksum is left.
@@ -225,6 +234,7 @@ public final class ComposerReplica {
             hasLeadIn
                 ? Optional.of(restored.neededLeadIn().orElseThrow().read(in))
                 : Optional.empty());
+    rooms = saved.then(restored.addedToMs(), setup.roomBytes());
     begin(restored, offsets);
     return composer;
   }
@@ -282,7 +292,12 @@ public final class ComposerReplica {
   private byte[] snapshot() {
     composer.unprepare();
     int bytes = composer.bytes() + leadIn.map(begun -> begun.query().bytes()).orElse(0);
-    WireWriter out = new WireWriter(bytes).number(SNAPSHOT_VERSION);
+    WireWriter out = new WireWriter(bytes);
+    if (setup.versions().at(composer.addedToMs()).compiled().job().rules().savesRooms()) {
+      out.number(SNAPSHOT_WITH_ROOMS).text(rooms.toText());
+    } else {
+      out.number(SNAPSHOT_VERSION);
+    }
     composer.write(out.list(assembler.resumeOffsets(), (offset, to) -> to.number(offset)));
     leadIn.ifPresent(begun -> begun.write(out));
     return out.seal();
@@ -418,7 +433,7 @@ public final class ComposerReplica {
   private ComposerLedger ledgerAt(long commitMs) {
     return ComposerLedger.of(
             inHandClosedMs, inHand, window -> !setup.ofRecounts() && window.isLate(commitMs))
-        .withRoom(setup.roomBytes());
+        .withRooms(rooms);
   }
 
   private final class Turns implements Leadership.Replica {

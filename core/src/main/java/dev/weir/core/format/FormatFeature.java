@@ -55,6 +55,10 @@ public enum FormatFeature {
 
   /** Partials and results count tombstones, and say which groups had unused events. */
   UNUSED_BY_GROUP(5),
+
+  /** A composer's snapshot says with how much room its panes were added. */
+  ROOMS_IN_SNAPSHOTS(5),
+
   /** A quotient by a constant is summed unrounded, and a filtered constant as any other value. */
   UNROUNDED_SUMS(5);
 

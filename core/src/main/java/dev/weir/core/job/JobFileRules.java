@@ -41,6 +41,11 @@ public enum JobFileRules {
     return compareTo(STORED_FORMAT_4) < 0;
   }
 
+  /** See {@link FormatFeature#ROOMS_IN_SNAPSHOTS}. */
+  public boolean savesRooms() {
+    return compareTo(ofFormat(FormatFeature.ROOMS_IN_SNAPSHOTS.firstFormat())) >= 0;
+  }
+
   /** See {@link FormatFeature#UNUSED_BY_GROUP}. */
   public boolean countsUnusedByGroup() {
     return compareTo(ofFormat(FormatFeature.UNUSED_BY_GROUP.firstFormat())) >= 0;

@@ -624,6 +624,20 @@ class ComposerReplicaTest {
   }
 
   @Test
+  void aLedgerHasTheRoomsOfTheNodesFromWhoseSnapshotsItsComposerWentOn() {
+    begin(SHARDS, 1);
+    for (int node = 0; node < 3; node++) {
+      roomBytes = (node + 1L) << 20;
+      runPanes(40 * node, 40 * (node + 1), new Node(true));
+    }
+
+    RoomHistory rooms = written.get(written.size() - 1).rooms();
+
+    assertThat(LongStream.of(0, 40, 80).map(pane -> rooms.bytesAt(FIRST_PANE_MS + pane * PANE_MS)))
+        .containsExactly(1L << 20, 2L << 20, 3L << 20);
+  }
+
+  @Test
   void aWindowOfExactPanesThatHadTooManyGroupsIsSaidToBeTooLarge() {
     roomBytes = 1 << 20;
     namePadding = "x".repeat(600_000);

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManyComposedGroupsTest {
 
@@ -110,20 +109,20 @@ class ManyComposedGroupsTest {
     IntStream.range(0, 1000).forEach(group -> counts.put("g" + group, 1 + group));
     Composer small = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, SMALL_ROOM);
     List<ComposedWindow> published = add(job, small, counts);
-    byte[] saved = ComposerLedger.of(0, published, window -> false).withRoom(SMALL_ROOM).toBytes();
+    byte[] saved =
+        ComposerLedger.of(0, published, window -> false)
+            .withRooms(RoomHistory.always(SMALL_ROOM))
+            .toBytes();
     ComposerLedger ledger = ComposerLedger.parse(saved).orElseThrow();
     Composer roomy = new Composer(job.compiled, 1, FIRST_PANE_MS);
 
-    assertThat(add(job, roomy.withRoom(ledger.roomBytes()), counts))
+    assertThat(add(job, roomy.withRoom(ledger.rooms().bytes()), counts))
         .isEqualTo(published)
         .noneMatch(ledger::keptOtherGroupsThan);
     assertThat(ledger.keptOtherGroupsThan(add(job, roomy, counts).get(0))).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-21, a ledger has only the room at the close",
-      withExceptions = AssertionError.class)
   void aReplayKeepsTheSameGroupsIfTheRoomChangedWhileTheWindowWasOpen() {
     CountingJob job = new CountingJob(WindowSpec.tumble(2000));
     Map<String, Integer> counts = new LinkedHashMap<>();
@@ -131,9 +130,13 @@ class ManyComposedGroupsTest {
     Composer small = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, SMALL_ROOM);
     add(job, small, counts);
     List<ComposedWindow> published = add(job, small.withRoom(Composer.LEAST_ROOM_BYTES), counts);
-    ComposerLedger ledger = ComposerLedger.of(0, published, window -> false);
-    Composer replay = new Composer(job.compiled, 1, FIRST_PANE_MS).withRoom(ledger.roomBytes());
+    var rooms = RoomHistory.always(SMALL_ROOM).then(small.nextPaneMs(), Composer.LEAST_ROOM_BYTES);
+    ComposerLedger ledger = ComposerLedger.of(0, published, window -> false).withRooms(rooms);
+    Composer replay =
+        new Composer(job.compiled, 1, FIRST_PANE_MS)
+            .withRoom(ledger.rooms().bytesAt(FIRST_PANE_MS));
     add(job, replay, counts);
+    replay = replay.withRoom(ledger.rooms().bytesAt(replay.nextPaneMs()));
 
     assertThat(ledger.keptOtherGroupsThan(add(job, replay, counts).get(0))).isFalse();
   }

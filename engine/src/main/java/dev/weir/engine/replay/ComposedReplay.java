@@ -4,6 +4,7 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.PaneResult;
+import dev.weir.core.compose.RoomHistory;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
@@ -13,6 +14,7 @@ import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -38,11 +40,20 @@ final class ComposedReplay {
   }
 
   private final JobHistory history;
+  private final CompiledJobVersions versions;
   private final long fromMs;
   private final long toMs;
   private final Replay.Listener listener;
   private final List<ComposedQuery> compositions;
-  private Composer composer;
+
+  /** It has the most room that any publisher had, and so gives every window that fitted. */
+  private final Composer composer;
+
+  /** For crowded windows, one for each other history of room with which some were published. */
+  private final Map<RoomHistory, Composer> cramped = new HashMap<>();
+
+  /** By the time of a close, the history of the one of those that must give its windows. */
+  private final Map<Long, RoomHistory> crampedCloses = new HashMap<>();
 
   /** They say which windows were published, and which of those were marked late. */
   private final NavigableMap<Long, ComposerLedger> ledgers = new TreeMap<>();
@@ -62,6 +73,7 @@ final class ComposedReplay {
       long toMs,
       Replay.Listener listener) {
     this.history = history;
+    versions = new CompiledJobVersions(() -> history);
     this.fromMs = fromMs;
     this.toMs = toMs;
     this.listener = listener;
@@ -70,11 +82,32 @@ final class ComposedReplay {
             .flatMap(version -> history.outline(version).queries().stream())
             .flatMap(query -> query.composition().stream())
             .toList();
-    composer = new Composer(new CompiledJobVersions(() -> history), history.first().shards());
     if (!compositions.isEmpty()) {
-      composer.skipTo(panesFromMs());
       ledgers.putAll(published.get());
     }
+    Long lastMs = ledgers.ceilingKey(panesToMs());
+    var needed = (lastMs == null ? ledgers : ledgers.headMap(lastMs, true)).values();
+    long mostBytes =
+        needed.stream()
+            .mapToLong(ledger -> ledger.rooms().mostBytes())
+            .max()
+            .orElse(Composer.LEAST_ROOM_BYTES);
+    composer = newComposer(mostBytes);
+    for (ComposerLedger ledger : needed) {
+      RoomHistory rooms = ledger.rooms().since(composer.nextPaneMs());
+      if (ledger.hasCrowdedWindow() && !rooms.equals(RoomHistory.always(mostBytes))) {
+        crampedCloses.put(ledger.closedMs(), rooms);
+        cramped.computeIfAbsent(rooms, first -> newComposer(rooms.bytes()));
+      }
+    }
+  }
+
+  private Composer newComposer(long roomBytes) {
+    var fresh = new Composer(versions, history.first().shards(), roomBytes);
+    if (!compositions.isEmpty()) {
+      fresh.skipTo(panesFromMs());
+    }
+    return fresh;
   }
 
   private static Map<Long, ComposerLedger> readLedgers(
@@ -138,11 +171,9 @@ final class ComposedReplay {
   }
 
   private void add(List<PaneResult> panes) {
-    var job = composer.version().compiled().job();
-    var nextClose = ledgers.higherEntry(composer.nextPaneMs());
-    composer = nextClose == null ? composer : composer.withRoom(nextClose.getValue().roomBytes());
-    ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
-    for (ComposedWindow window : composer.add(panes, new AsPublished(ledger))) {
+    long closeMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
+    ComposerLedger ledger = ledgers.get(closeMs);
+    for (ComposedWindow window : compose(panes, closeMs)) {
       long startMs = window.result().windowMs();
       if (!isAskedFor(startMs)) {
         continue;
@@ -171,6 +202,23 @@ final class ComposedReplay {
                 ledger.marksLate(window)));
       }
     }
+  }
+
+  /** Gives the panes to every composer, and builds windows only in the one with the right room. */
+  private List<ComposedWindow> compose(List<PaneResult> panes, long closeMs) {
+    long paneMs = composer.nextPaneMs();
+    RoomHistory right = crampedCloses.remove(closeMs);
+    var wanted = new AsPublished(ledgers.get(closeMs));
+    var none = new AsPublished(null);
+    List<ComposedWindow> windows =
+        new ArrayList<>(composer.add(panes, right == null ? wanted : none));
+    cramped.replaceAll((rooms, its) -> its.withRoom(rooms.bytesAt(paneMs)));
+    cramped.forEach(
+        (rooms, its) -> windows.addAll(its.add(panes, rooms.equals(right) ? wanted : none)));
+    if (right != null && !crampedCloses.containsValue(right)) {
+      cramped.remove(right);
+    }
+    return windows;
   }
 
   /** A pane's method says only which build merged it, and another may have composed it. */

@@ -6,6 +6,8 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.PaneResult;
+import dev.weir.core.compose.RoomHistory;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
@@ -14,6 +16,7 @@ import dev.weir.engine.JobHistories;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,7 @@ class ComposedReplayTest implements Replay.Listener {
   private final Job job = MANIFEST.job();
   private JobHistory history = JobHistory.of(MANIFEST, job);
   private Set<Long> unlistedAtMs = Set.of(10_000L);
+  private int shops;
   private final List<Long> replayedMs = new ArrayList<>();
   private final List<Long> declinedMs = new ArrayList<>();
 
@@ -87,6 +91,34 @@ class ComposedReplayTest implements Replay.Listener {
     assertThat(replayedMs).contains(12_000L);
   }
 
+  @Test
+  void crowdedWindowsAreReplayedThoughNodesWithOtherHeapsTookTurnsAndWereRestarted() {
+    unlistedAtMs = Set.of();
+    shops = 1000;
+    List<RoomHistory> nodes =
+        List.of(
+            RoomHistory.always(50_000).then(FIRST_MS + 9000, Composer.LEAST_ROOM_BYTES),
+            RoomHistory.always(90_000).then(FIRST_MS + 11_000, 40_000));
+    Map<Long, ComposerLedger> ledgers = new HashMap<>();
+    for (RoomHistory rooms : nodes) {
+      Composer composer = new Composer(new CompiledJobVersions(() -> history), 1);
+      for (int pane = 0; pane < PANES; pane++) {
+        composer = composer.withRoom(rooms.bytesAt(composer.nextPaneMs()));
+        List<ComposedWindow> closed = composer.add(List.of(PaneResult.of(pane(pane, 0))));
+        long closedMs = composer.nextPaneMs();
+        if (nodes.get(pane / 2 % 2).equals(rooms)) {
+          ledgers.put(closedMs, ComposerLedger.of(closedMs, closed, any -> false).withRooms(rooms));
+        }
+      }
+    }
+
+    replay(ledgers);
+
+    assertThat(ledgers.values()).filteredOn(ComposerLedger::hasCrowdedWindow).hasSizeGreaterThan(3);
+    assertThat(declinedMs).isEmpty();
+    assertThat(replayedMs).doesNotHaveDuplicates().contains(6000L, 8000L, 10_000L, 12_000L);
+  }
+
   private Map<Long, ComposerLedger> publish(double unlisted, UnaryOperator<ComposerLedger> saved) {
     Composer composer = new Composer(new CompiledJobVersions(() -> history), 1);
     Map<Long, ComposerLedger> ledgers = new HashMap<>();
@@ -116,7 +148,13 @@ class ComposedReplayTest implements Replay.Listener {
     Query query = history.jobAt(paneMs).queries().get(0);
     Map<String, Result.Unlisted> byMeasure = new HashMap<>();
     query.measures().forEach(each -> byMeasure.put(each.name(), new Result.Unlisted(most, most)));
-    var answer = new Result.Answer(query, List.of(), byMeasure, Set.of());
+    List<Result.Row> rows = new ArrayList<>();
+    for (int shop = 0; shop < shops; shop++) {
+      List<String> group = List.of("s" + shop, String.valueOf(paneMs - paneMs % 2000));
+      var counts = Collections.nCopies(query.measures().size(), Bound.exact(1 + shop));
+      rows.add(new Result.Row(group, counts, Result.Basis.EXACT, Set.of()));
+    }
+    var answer = new Result.Answer(query, rows, byMeasure, Set.of());
     return new Result(paneMs, 0, 5, 5, 0, OptionalLong.of(0), 0, 0, List.of(answer));
   }
 
