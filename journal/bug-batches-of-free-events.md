@@ -4,7 +4,7 @@ Found by an independent trial of lumpy traffic. One large group had under 1% of 
 
 **Cause.** Only blocks far above the rest were remembered. A window that skipped all the batches showed almost no variance.
 
-**Fix.** A large group also remembers its lowest block, if its blocks vary more than counting explains. The lower arms of sums and averages allow for the part of that dip of which the window's own blocks give no hint (`OutlierMemory.learnDips`). It is recorded with the other remembered blocks, so earlier decisions replay as before.
+**Fix.** A large group also remembers its lowest block, if its blocks vary more than counting explains. The lower arms of sums and averages allow for the part of that dip of which the window's own blocks give no hint (`Swings`). It is recorded with the other remembered blocks, so earlier decisions replay as before.
 
 | Rows' sums held, with a tenth read | One group | The same in short ranges |
 |---|--:|--:|
@@ -15,6 +15,6 @@ Found by an independent trial of lumpy traffic. One large group had under 1% of 
 
 **Cost.** None on the reference load. On that traffic the median arm goes from about 13 to 14%.
 
-**What is left.** Dips are learned only from windows that skip, so a job's first such window still misses.
+Dips are learned only from windows that skip. [A later fix](bug-batches-not-yet-met.md) covers a job's first such windows.
 
-**Tests.** `LumpsIT.lowerBoundsAllowForBatchesOfFreeEvents`, and an expected failure beside it.
+**Tests.** `LumpsIT.lowerBoundsAllowForBatchesOfFreeEvents`.

@@ -165,6 +165,11 @@ public final class BlockVarianceEstimator {
     return firstSlot + blocks;
   }
 
+  /** The factor that scales a slot's residual to that of a block of the usual length. */
+  public double shortening(int slot) {
+    return shortening[slot - firstSlot];
+  }
+
   public double skipped() {
     return skipped;
   }

@@ -30,6 +30,9 @@ public final class LargeEventRateEstimator {
   /** Surprises may be this much more common in one group than among all. */
   private static final double UNEVENNESS = 1.5;
 
+  /** Sizes are rounded up, so one surprise can seem to be more than the whole amount. */
+  private static final double MOST_SHARE_OF_ONE = 0.9;
+
   /**
    * What one bin has seen.
    *
@@ -128,6 +131,24 @@ public final class LargeEventRateEstimator {
   public DoubleUnaryOperator sizeByShareOfAmount() {
     double meanEvent = amount / events();
     return sizeBy(size -> size / meanEvent, excess -> excess);
+  }
+
+  /**
+   * The same for a tail that is too heavy to have a variance; 0 unless one surprise alone was more
+   * than the share. If the largest of n events is a share s of their amount, the tail's index is
+   * about α = ln n / ln(n·s), and the amount above a size falls only with its power α − 1.
+   */
+  public DoubleUnaryOperator sizeByShareIfHeavier() {
+    double largest =
+        bins.entrySet().stream()
+            .filter(entry -> entry.getValue().surprises > 0)
+            .mapToDouble(
+                entry -> upperEdge(entry.getKey()) * Math.min(1, entry.getValue().surprises))
+            .max()
+            .orElse(0);
+    double share = Math.min(MOST_SHARE_OF_ONE, largest / Math.max(1, amount));
+    double power = StrictMath.log(events() * share) / -StrictMath.log(share);
+    return allowed -> share > allowed ? largest * StrictMath.pow(share / allowed, power) : 0;
   }
 
   private double events() {

@@ -465,14 +465,14 @@ public final class SkippedSumEstimate {
     return residual <= Math.max(runnersUp[runnersUp.length - 1], residualOfChance());
   }
 
-  /** By how much its lowest block fell short; 0 if blocks vary much as counting explains. */
-  public double dip() {
-    return variance > OUTLIER * countingNoise() ? lowest : 0;
+  /** By how much its lowest block fell short. */
+  public double lowest() {
+    return lowest;
   }
 
-  /** The part of an earlier {@link #dip} of which this window's blocks give no hint. */
-  public double unshownPartOf(double dip) {
-    return Math.max(0, dip - Math.max(highest, lowest));
+  /** Whether its blocks vary far more than counting explains. */
+  public boolean isOverdispersed() {
+    return variance > OUTLIER * countingNoise();
   }
 
   /** Whether one block or a few are far above the rest, so that a window may well show none. */

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  *
  * @param newGroups those that had no row in the window before
  * @param outliers by {@link #place}, the residual of a block that was once an outlier. It also
- *     holds each {@link #dip}, {@link #lump} and {@link #runShare}.
+ *     holds each {@link #dip}, {@link #rise}, {@link #lump} and {@link #runShare}.
  * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
  *     each
  * @param tails by source, how often groups have had events far larger than their history predicted
@@ -66,6 +66,21 @@ public record GroupHistory(
   /** By how much a block of cheap events, or of other groups', once fell short of the rest. */
   double dip(int group, int source) {
     return outlier(group, dipsOf(source));
+  }
+
+  /** In place of a source: its rises. */
+  static int risesOf(int source) {
+    return source | 1 << 14;
+  }
+
+  /** By how much a block with a batch of dear events, or of its own, once exceeded the rest. */
+  double rise(int group, int source) {
+    return outlier(group, risesOf(source));
+  }
+
+  /** In place of a source, for dips and rises: the {@link AverageOfBlocks} of a measure. */
+  static int ofAverage(int measure) {
+    return measure | 1 << 13;
   }
 
   /** The largest of recent windows' {@link LoneGroupLumps}. */

@@ -26,6 +26,7 @@ final class GroupSums {
   // Only if the window skipped some offsets.
   private SkippedSumEstimate[] extrapolations;
   private double[] covariances;
+  private List<AverageOfBlocks> averages;
 
   GroupSums(GroupKey key, int query) {
     this.key = key;
@@ -130,9 +131,15 @@ final class GroupSums {
   }
 
   /** Takes an extrapolation for each source, and a covariance for each measure. */
-  void extrapolated(SkippedSumEstimate[] bySource, double[] byMeasure) {
+  void extrapolated(
+      SkippedSumEstimate[] bySource, double[] byMeasure, List<AverageOfBlocks> ofAverages) {
+    averages = ofAverages;
     extrapolations = bySource;
     covariances = byMeasure;
+  }
+
+  List<AverageOfBlocks> averages() {
+    return averages;
   }
 
   boolean isExtrapolated() {

@@ -18,7 +18,8 @@ final class LargeEventAllowance {
   private final DoubleUnaryOperator sizeByRate;
   private final DoubleUnaryOperator sizeByShareOfAmount;
 
-  LargeEventAllowance(GroupHistory history, int source, double statedConfidence) {
+  /** A tail that is too heavy to have a variance is followed up to {@code hugestRun}. */
+  LargeEventAllowance(GroupHistory history, int source, double statedConfidence, double hugestRun) {
     this.history = history;
     this.source = source;
     missRate = 1 - statedConfidence;
@@ -28,7 +29,10 @@ final class LargeEventAllowance {
     LargeEventRateEstimator now =
         history.newTails().getOrDefault(source, new LargeEventRateEstimator());
     sizeByRate = larger(past.sizeByRate(), now.sizeByRate());
-    sizeByShareOfAmount = larger(past.sizeByShareOfAmount(), now.sizeByShareOfAmount());
+    sizeByShareOfAmount =
+        larger(
+            larger(past.sizeByShareOfAmount(), now.sizeByShareOfAmount()),
+            past.sizeByShareIfHeavier().andThen(size -> Math.min(size, hugestRun)));
   }
 
   private static DoubleUnaryOperator larger(DoubleUnaryOperator one, DoubleUnaryOperator other) {

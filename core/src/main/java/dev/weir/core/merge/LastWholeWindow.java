@@ -38,25 +38,34 @@ final class LastWholeWindow {
   // By source and group.
   private final float[][] events;
   private final float[][] worths;
+  private final float[][] largests;
 
   LastWholeWindow(List<GroupSums> groups, int sources) {
     keys = new int[groups.size()];
     events = new float[sources][keys.length];
     worths = new float[sources][keys.length];
+    largests = new float[sources][keys.length];
     for (int group = 0; group < keys.length; group++) {
       keys[group] = groups.get(group).key().hashCode();
       for (int source = 0; source < sources; source++) {
         events[source][group] = (float) groups.get(group).events(source);
         worths[source][group] = (float) groups.get(group).estimate(source);
+        largests[source][group] = (float) groups.get(group).estimator(source).largest();
       }
     }
+  }
+
+  boolean isEmpty() {
+    return keys.length == 0;
   }
 
   /**
    * Raises the {@link GroupHistory#outliers} of a window that skipped, to make up what it lacks.
    */
-  void allowForLacking(CompiledJob.Output output, WindowSums sums, Map<Long, Float> outliers) {
-    if (keys.length == 0) {
+  void allowForLacking(
+      CompiledJob.Output output, WindowSums sums, Map<Long, Float> outliers, UnmetBatches unmet) {
+    if (isEmpty()) {
+      unmet.allowInSums(0);
       return;
     }
     List<GroupSums> groups = sums.groups(output);
@@ -70,7 +79,9 @@ final class LastWholeWindow {
       var comparison = new Comparison(source, now, sums, confidence.phantoms());
       comparison.allowInRows(outliers);
       comparison.allowForAbsent(newcomers.values(), mostInTail, outliers);
+      comparison.allowForShifts(sums, unmet);
     }
+    unmet.allowInSums(new Comparison(0, now, sums, confidence.phantoms()).absentShare(mostInTail));
   }
 
   /** The head has the largest groups, and they are at least a third of it. */
@@ -163,6 +174,30 @@ final class LastWholeWindow {
       }
     }
 
+    void allowForShifts(WindowSums sums, UnmetBatches unmet) {
+      for (int group = 0; group < now.length; group++) {
+        if (now[group] != null && !isSmall(group) && Swings.isLarge(now[group], source, sums)) {
+          double mean = worths[source][group] / events[source][group];
+          unmet.allowForShift(now[group], source, mean, largests[source][group], scale);
+        }
+      }
+    }
+
+    /** The share of the events that the groups had which should have a row, and have none. */
+    double absentShare(double mostInTail) {
+      double all = 0;
+      double absent = 0;
+      for (int group = 0; group < now.length; group++) {
+        all += events[source][group];
+        absent += !isSmall(group) && isAbsent(group, mostInTail) ? events[source][group] : 0;
+      }
+      return absent / Math.max(1, all);
+    }
+
+    private boolean isAbsent(int group, double mostInTail) {
+      return now[group] == null && scale * events[0][group] > mostInTail;
+    }
+
     /** Small groups come and go by chance, so only all of them together can be short. */
     void allowForAbsent(
         Iterable<GroupSums> newcomers, double mostInTail, Map<Long, Float> outliers) {
@@ -174,7 +209,7 @@ final class LastWholeWindow {
         if (isSmall(group)) {
           ofSmall += expected(group) - (now[group] == null ? 0 : now[group].estimate(source));
           varianceOfSmall += variance(group, eventWorth(group));
-        } else if (now[group] == null && scale * events[0][group] > mostInTail) {
+        } else if (isAbsent(group, mostInTail)) {
           ofLarger += expected(group);
         }
         dearestEvent = Math.max(dearestEvent, now[group] == null ? eventWorth(group) : 0);

@@ -41,9 +41,12 @@ public record MergeDecision(
    * move a digit, and keep the old computation for decisions of older methods. That includes adding
    * a field to the published records.
    */
-  public static final int METHOD = 23;
+  public static final int METHOD = 24;
 
-  /** The first whose bounds over skipped offsets are this build's. */
+  /** It differs from the next only in the bounds over skipped offsets. */
+  static final int METHOD_WITH_UNCONFIRMED_ENDS = 23;
+
+  /** The first whose bounds over skipped offsets are this build's, given the same history. */
   public static final int METHOD_WITH_LUMPS = 22;
 
   /** The first in which each partition has its own replicates, if keys are hashed. */
@@ -174,9 +177,12 @@ public record MergeDecision(
   /**
    * The oldest method that gives a result, which is recorded so that older builds can replay it.
    */
-  static int methodOf(Result result, List<Used> used) {
-    if (hasUnconfirmedEnd(used) || result.eventsUnopened() > 0 || result.mayBeChosenByBounds()) {
+  static int methodOf(Result result, List<Used> used, boolean wasCrowded) {
+    if (result.eventsUnopened() > 0) {
       return METHOD;
+    }
+    if (wasCrowded || hasUnconfirmedEnd(used) || result.mayBeChosenByBounds()) {
+      return METHOD_WITH_UNCONFIRMED_ENDS;
     }
     return result.mayLackComposedParts() ? METHOD_WITH_ABSENT_PARTS : OLDEST_METHOD;
   }

@@ -351,7 +351,7 @@ public final class Merger {
         new MergeDecision(
             windowMs,
             shard,
-            sums.wasCrowded() ? MergeDecision.METHOD : MergeDecision.methodOf(result, used),
+            MergeDecision.methodOf(result, used, sums.wasCrowded()),
             "",
             used,
             ids,

@@ -72,12 +72,6 @@ public record OutlierMemory(
   /** By now it has been met 19 times in 20, and the last whole window is growing stale. */
   private static final double WINDOWS_TO_COMPARE = 3;
 
-  /** Until then, a sketch allows for runs that fill what this many ranges skipped. */
-  private static final double RANGES_OF_UNMET_RUNS = 3;
-
-  /** A smaller group's own variance covers what a batch of cheap or other events takes from it. */
-  private static final double LEAST_SHARE_WITH_DIPS = 1.0 / 256;
-
   /** A lump or a run's share that has faded to this is forgotten. */
   private static final double NEGLIGIBLE = 1e-6;
 
@@ -111,8 +105,12 @@ public record OutlierMemory(
     List<GroupSums> groups = sums.groups(output);
     SortedMap<Long, Float> blocks = recallBlocks(query, output, sums);
     if (reading.inBurst() < WINDOWS_TO_COMPARE * (double) sums.counts().events()) {
-      whole.allowForLacking(output, sums, blocks);
-      allowForUnmetRuns(output, sums, blocks);
+      var unmet = new UnmetBatches(output, sums, blocks);
+      unmet.allowInSketches();
+      whole.allowForLacking(output, sums, blocks, unmet);
+      if (whole.isEmpty()) {
+        unmet.allowInAverages(windowsSkipped);
+      }
     }
     return new GroupHistory(
         newGroups,
@@ -124,21 +122,6 @@ public record OutlierMemory(
         windowsSkipped,
         reading.after(sums),
         StrayAllowance.of(learner, output, sums));
-  }
-
-  private static void allowForUnmetRuns(
-      CompiledJob.Output output, WindowSums sums, Map<Long, Float> blocks) {
-    double share =
-        RANGES_OF_UNMET_RUNS * sums.unopened().reach() / (double) sums.unopened().events();
-    for (int sketch = 0; sketch < sums.runs(output).size(); sketch++) {
-      for (int size = 0; size < SkippedRuns.SIZES; size++) {
-        double figure = sums.runs(output).get(sketch).toRememberFor(Math.min(1, share), size);
-        if (figure > 0) {
-          long place = GroupHistory.place(GroupHistory.runsOfSize(size), sketch);
-          blocks.merge(place, (float) figure, Math::max);
-        }
-      }
-    }
   }
 
   private SortedMap<Long, Float> recallBlocks(
@@ -159,13 +142,8 @@ public record OutlierMemory(
           recalled.put(
               GroupHistory.place(group.number(), source), (float) (SHARE_RECALLED * residual));
         }
-        int dips = GroupHistory.dipsOf(source);
-        double old = residuals.getOrDefault(LargestEventsReport.key(query, dips, group), 0f);
-        double dip = group.extrapolation(source).unshownPartOf(old);
-        if (dip > 0) {
-          recalled.put(GroupHistory.place(group.number(), dips), (float) dip);
-        }
       }
+      Swings.recall(query, group, sums, residuals, recalled);
     }
     for (long place : shared(output, sums).keySet()) {
       Float figure = residuals.get(sharedKey(query, place));
@@ -226,10 +204,8 @@ public record OutlierMemory(
       for (GroupSums group : sums.groups(compiled.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
           learn(next, LargestEventsReport.key(query, source, group), group.extrapolation(source));
-          int keyOfDips = LargestEventsReport.key(query, GroupHistory.dipsOf(source), group);
-          double share = group.events(source) / (double) sums.counts().eventsRead();
-          learnDips(next, keyOfDips, group.extrapolation(source), share);
         }
+        Swings.learn(query, group, sums, next);
       }
     }
     // These come last, so that no number of groups can crowd them out.
@@ -257,20 +233,8 @@ public record OutlierMemory(
         });
   }
 
-  private static double keptOfAnOutlier(double exposure) {
+  static double keptOfAnOutlier(double exposure) {
     return ExponentialDecay.kept(1, HALF_LIFE * (exposure + 0.5));
-  }
-
-  private static void learnDips(
-      Map<Integer, Float> residuals, int key, SkippedSumEstimate seen, double shareOfEvents) {
-    if (seen.exposure() > 0) {
-      Float old = residuals.remove(key);
-      double faded = old == null ? 0 : old * keptOfAnOutlier(seen.exposure());
-      double dip = Math.max(faded, shareOfEvents < LEAST_SHARE_WITH_DIPS ? 0 : seen.dip());
-      if (dip > seen.eventWorth()) {
-        residuals.put(key, (float) dip);
-      }
-    }
   }
 
   private static void learn(Map<Integer, Float> residuals, int key, SkippedSumEstimate seen) {

@@ -54,6 +54,7 @@ final class PhantomReachEstimator {
       int groups,
       GroupHistory history,
       RareEventAllowance rare,
+      LargeEventAllowance tail,
       double statedConfidence) {
     this.rare = rare;
     this.source = source;
@@ -61,7 +62,7 @@ final class PhantomReachEstimator {
     this.history = history;
     phantoms = ConfidenceConstants.stated(statedConfidence).phantoms();
     peers = new PeerOutlierAllowance(statedConfidence);
-    tail = new LargeEventAllowance(history, source, statedConfidence);
+    this.tail = tail;
   }
 
   void add(GroupSums group) {
@@ -95,9 +96,18 @@ final class PhantomReachEstimator {
     return Math.max(ofTail, ofRareEvents(group));
   }
 
-  /** The reach of a skipped block that is worth far less than the estimate assumes. */
-  double ofDip(GroupSums group) {
-    return group.extrapolation(source).exposure() * history.dip(group.number(), source);
+  /**
+   * The reach of a skipped block that is worth far less than the estimate assumes.
+   *
+   * @param slot the source, or {@linkplain GroupHistory#ofAverage an average} of it
+   */
+  double ofDip(GroupSums group, int slot) {
+    return group.extrapolation(source).exposure() * history.dip(group.number(), slot);
+  }
+
+  /** The same for one that is worth far more. */
+  double ofRise(GroupSums group, int slot) {
+    return group.extrapolation(source).exposure() * history.rise(group.number(), slot);
   }
 
   /** The reach of the events that are so rare that the sample may show none in any group. */

@@ -36,13 +36,13 @@ final class SkippedRangeBounds {
    * The bound on an average allows for unseen events that exceed the mean by this many times the
    * mean.
    */
-  private static final double LEAST_EXCESS = 2;
+  static final double LEAST_EXCESS = 2;
 
   /**
    * Outlying blocks are known to be rare once the groups, times the windows in which their blocks
    * were compared, are this many times the exposure.
    */
-  private static final double ENOUGH_EVIDENCE = 10;
+  static final double ENOUGH_EVIDENCE = 10;
 
   private final boolean learned;
   private final WindowSums sums;
@@ -102,6 +102,7 @@ final class SkippedRangeBounds {
     Arrays.setAll(
         mostSkipped, s -> sums.input(output.sources().get(s)).skipped().events() * caps[s]);
     clustering = sums.clustering(output);
+    double longestRun = sums.allowsForHugeRuns() ? worstReach : 0;
     reaches = new PhantomReachEstimator[learned ? caps.length : 0];
     Arrays.setAll(
         reaches,
@@ -111,6 +112,7 @@ final class SkippedRangeBounds {
                 groups.size(),
                 history,
                 new RareEventAllowance(compiled, output, source, sums, history),
+                new LargeEventAllowance(history, source, confidence, longestRun * caps[source]),
                 confidence));
     groups.forEach(this::learnFrom);
     unlistedReaches = new double[caps.length];
@@ -143,7 +145,9 @@ final class SkippedRangeBounds {
     if (!learned) {
       return worstReach * caps[source];
     }
-    double seen = Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group));
+    double ofBlock =
+        Math.max(reaches[source].ofBlock(group), reaches[source].ofRise(group, source));
+    double seen = Math.max(ofBlock, reaches[source].ofLargeEvent(group));
     // Until enough blocks have been compared, one that was skipped may be all this group's.
     SkippedSumEstimate skipped = group.extrapolation(source);
     double read = (double) sums.counts().eventsRead();
@@ -162,7 +166,7 @@ final class SkippedRangeBounds {
     }
     SkippedSumEstimate skipped = group.extrapolation(source);
     ErrorMargins ofBlocks = skipped.arms(confidence, reach(group, source));
-    double ofDips = learned ? confidence.arm(0, reaches[source].ofDip(group)) : 0;
+    double ofDips = learned ? confidence.arm(0, reaches[source].ofDip(group, source)) : 0;
     double below =
         Math.max(
                 StrictMath.hypot(ofBlocks.below(), ofDips),
@@ -320,12 +324,17 @@ final class SkippedRangeBounds {
     double ofSum = reaches[top].ofBlock(group);
     boolean isDear = ofSum > sum.reach() && reaches[bottom].ofBlock(group) <= count.reach();
     double ofBlock = isDear ? ofSum : ofValues * ofSum;
+    int slot = GroupHistory.ofAverage(measure);
+    double ofRise = Math.max(reaches[top].ofRise(group, top), reaches[top].ofRise(group, slot));
+    double ofDip = Math.max(reaches[top].ofDip(group, top), reaches[top].ofDip(group, slot));
     double reachAbove =
-        Math.max(Math.max(diluted * excess, ofBlock), reaches[top].ofLargeEvent(group));
+        Math.max(
+            Math.max(diluted * excess, ofBlock),
+            Math.max(ofRise, reaches[top].ofLargeEvent(group)));
 
     // As with a sum, a few large values skew it.
     double above = confidence.arm(variance, reachAbove) + Math.max(diluted * excess, ofBlock) / 2;
-    double reachBelow = Math.max(diluted * mean, reaches[top].ofDip(group));
+    double reachBelow = Math.max(diluted * mean, ofDip);
     ErrorMargins ofBlocks = new ErrorMargins(0, confidence.arm(variance, reachBelow), above);
     ErrorMargins ofCount = ofDecoding(group, bottom, confidence);
     ErrorMargins all =

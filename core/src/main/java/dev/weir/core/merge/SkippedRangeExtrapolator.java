@@ -69,6 +69,9 @@ final class SkippedRangeExtrapolator {
   private final int[] tops;
   private final int[] bottoms;
 
+  /** The measures that are averages. */
+  private final int[] averages;
+
   // By source, over all groups.
   private final CrossGroupStatistics[] statistics;
   private final double[] typicalEvent;
@@ -132,6 +135,10 @@ final class SkippedRangeExtrapolator {
     bottoms =
         measures.stream()
             .mapToInt(m -> m.denominator().map(output.sourceOf()::get).orElse(-1))
+            .toArray();
+    averages =
+        IntStream.range(0, tops.length)
+            .filter(m -> CompiledJob.isAverage(measures.get(m)))
             .toArray();
     statistics = new CrossGroupStatistics[termOf.length];
     Arrays.setAll(statistics, source -> new CrossGroupStatistics(source, partitioning));
@@ -223,7 +230,7 @@ final class SkippedRangeExtrapolator {
     for (int measure = 0; measure < covariances.length; measure++) {
       covariances[measure] = bottoms[measure] < 0 ? 0 : covariance(tops[measure], bottoms[measure]);
     }
-    group.extrapolated(extrapolations, covariances);
+    group.extrapolated(extrapolations, covariances, averages(group));
     for (int source = 0; source < termOf.length; source++) {
       for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
         Arrays.fill(slots[source], samples.get(p).firstSlot(), samples.get(p).endSlot(), 0);
@@ -232,6 +239,31 @@ final class SkippedRangeExtrapolator {
       worthSpread[source] = 0;
       seenIn[source].clear();
     }
+  }
+
+  private List<AverageOfBlocks> averages(GroupSums group) {
+    return averages.length == 0
+        ? List.of()
+        : Arrays.stream(averages)
+            .filter(measure -> group.estimator(bottoms[measure]).scannedEstimate() > 0)
+            .mapToObj(measure -> average(group, measure, tops[measure], bottoms[measure]))
+            .toList();
+  }
+
+  private AverageOfBlocks average(GroupSums group, int measure, int top, int bottom) {
+    double mean =
+        group.estimator(top).scannedEstimate() / group.estimator(bottom).scannedEstimate();
+    double lowest = 0;
+    double highest = 0;
+    for (int p = seenIn[bottom].nextSetBit(0); p >= 0; p = seenIn[bottom].nextSetBit(p + 1)) {
+      BlockVarianceEstimator blocks = samples.get(p);
+      for (int slot = blocks.firstSlot(); slot < blocks.endSlot(); slot++) {
+        double residual = blocks.shortening(slot) * (slots[top][slot] - mean * slots[bottom][slot]);
+        lowest = Math.max(lowest, -residual);
+        highest = Math.max(highest, residual);
+      }
+    }
+    return new AverageOfBlocks(measure, top, bottom, lowest, highest);
   }
 
   private void fillSlots(GroupSums group, StratumSums stratum) {

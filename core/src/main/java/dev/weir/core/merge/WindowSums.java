@@ -212,6 +212,11 @@ public final class WindowSums {
     return method >= MergeDecision.METHOD_WITH_LUMPS;
   }
 
+  /** Likewise. */
+  boolean allowsForHugeRuns() {
+    return method > MergeDecision.METHOD_WITH_UNCONFIRMED_ENDS;
+  }
+
   BreakdownEstimator breakdown(CompiledJob.Output output) {
     return breakdowns.computeIfAbsent(
         output, o -> new BreakdownEstimator(compiled, o, groups(o), sum -> input(sum).skipped()));

@@ -57,11 +57,31 @@ class LumpsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: SAMPLING-8 batches of free events are unknown until a sample meets one",
-      withExceptions = AssertionError.class)
   void theFirstWindowThatSkipsAllowsForBatchesOfFreeEvents() {
-    passes("--windows 1 --runs 100 --spans 1 --read 10 --traffic free-batches");
+    passes("--windows 1 --runs 100 --spans 1 --read 10 --traffic free-batches.*");
+  }
+
+  @Test
+  void averagesAllowForBatchesOfTheirOwnGroup() {
+    passes("--averages --traffic each-groups-.* --runs 6 --windows 50 --spans 1 --read 10");
+  }
+
+  @Test
+  void theFirstWindowThatSkipsAllowsForBatchesThatAreOnlySomewhatDearer() {
+    passes(FIRST_WINDOWS + "--averages --traffic dearer-batches|each-groups-dearer-batch");
+  }
+
+  @Test
+  void sumsAllowForDearerBatchesThatAreTooManyToBeOutliers() {
+    passes("--averages --traffic nine-dearer-batches --runs 6 --windows 200 --spans 1 --read 10");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-20 the few rows that just meet the target do so by luck",
+      withExceptions = AssertionError.class)
+  void unflaggedRowsHoldThoughNearlyAllAreJustOffTarget() {
+    passes("--averages --traffic bursty-campaigns --runs 6 --windows 50 --spans 1 --read 10");
   }
 
   @Test

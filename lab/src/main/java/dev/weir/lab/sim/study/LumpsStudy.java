@@ -34,6 +34,8 @@ public final class LumpsStudy extends Study {
   private static final Job SUMS =
       SimulatedJobs.measuring(
           "SUM(cost_micros) AS spend, COUNT(*) FILTER (WHERE type = 'click') AS clicks");
+  private static final Job AVERAGES =
+      SimulatedJobs.measuring("SUM(cost_micros) AS spend, COUNT(*) AS n, AVG(cost_micros) AS mean");
   private static final Job PERCENTILES =
       SimulatedJobs.measuring(
           "PERCENTILE(cost_micros, 0.9) AS p90, PERCENTILE(cost_micros, 0.99) AS p99,"
@@ -52,6 +54,9 @@ public final class LumpsStudy extends Study {
 
   @Option(names = "--percentiles", description = "Judge percentiles instead of sums.")
   private boolean percentiles;
+
+  @Option(names = "--averages", description = "Judge an average, with its sum and its count.")
+  private boolean averages;
 
   @Option(names = "--read", split = ",", description = "In percent. Default: ${DEFAULT-VALUE}.")
   private List<Integer> percentsRead = List.of(25);
@@ -84,17 +89,21 @@ public final class LumpsStudy extends Study {
     final DoubleList costs = new DoubleList();
     double spend;
     double clicks;
+    double events;
 
     void add(long event) {
       costs.add((double) PackedEvent.cost(event));
       spend += (double) PackedEvent.cost(event);
+      events++;
       clicks += PackedEvent.asClick(event) == event ? 1 : 0;
     }
 
     /** By measure. A percentile of no events is NaN. */
     double[] of(Query query) {
       if (!query.hasSketches()) {
-        return new double[] {spend, clicks};
+        return query.equals(SUMS.queries().get(0))
+            ? new double[] {spend, clicks}
+            : new double[] {spend, events, spend / events};
       }
       double[] sorted = costs.sorted();
       return query.measures().stream()
@@ -136,7 +145,7 @@ public final class LumpsStudy extends Study {
 
   /** One job, from its start. Runs take turns at having one reader and several. */
   private final class Run {
-    private final Job job = percentiles ? PERCENTILES : SUMS;
+    private final Job job = percentiles ? PERCENTILES : averages ? AVERAGES : SUMS;
     private final Query query = job.queries().get(0);
     private final ResultStore store = GatewayTotalsTrial.store(job);
     private final List<long[]> eventsByWindow = new ArrayList<>();
@@ -224,7 +233,7 @@ public final class LumpsStudy extends Study {
     }
 
     private void note(String name, List<Bound> bounds, double[] truths) {
-      for (int m = 0; m < truths.length; m++) {
+      for (int m = 0; m < Math.min(truths.length, bounds.size()); m++) {
         answers.add(
             new Answer(name + ", " + query.measures().get(m).name(), bounds.get(m), truths[m]));
       }

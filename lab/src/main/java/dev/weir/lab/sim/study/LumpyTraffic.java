@@ -92,6 +92,32 @@ record LumpyTraffic(
               r -> lumps(4, 400, r, same -> event(1, 0, 0)),
               10),
           new LumpyTraffic(
+              "one-groups-free-batch",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> lumps(1, 400, r, same -> event(0, 0, 0)),
+              10),
+          new LumpyTraffic(
+              "one-groups-dearer-batch",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> lumps(1, 400, r, same -> event(0, 0, 6 * price(r))),
+              10),
+          new LumpyTraffic(
+              "each-groups-free-batch",
+              r -> event(r.nextInt(8), 0, price(r)),
+              r -> IntStream.range(0, 8).mapToObj(n -> events(200, r, same -> event(n, 0, 0)))),
+          new LumpyTraffic(
+              "each-groups-dearer-batch",
+              r -> event(r.nextInt(8), 0, 2000 + r.nextInt(200)),
+              r -> IntStream.range(0, 8).mapToObj(n -> events(200, r, same -> event(n, 0, 8000)))),
+          new LumpyTraffic(
+              "dearer-batches",
+              r -> event(0, 0, 2000 + r.nextInt(200)),
+              r -> lumps(2, 100, r, same -> event(0, 0, 6000))),
+          new LumpyTraffic(
+              "nine-dearer-batches",
+              r -> event(0, 0, 2000 + r.nextInt(200)),
+              r -> lumps(9, 40, r, same -> event(0, 0, 6000))),
+          new LumpyTraffic(
               "all-clicks-in-a-batch",
               LumpyTraffic::any,
               r -> lumps(1, 150, r, same -> PackedEvent.asClick(event(r.nextInt(10), 0, 0)))),
