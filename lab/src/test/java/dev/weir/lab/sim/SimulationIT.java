@@ -106,17 +106,9 @@ class SimulationIT {
   }
 
   @Test
-  void rowsHoldThoughARunFarLargerThanAnyBeforeItCanEscape() {
-    assertThat(failuresOf(HUGE_RUNS))
-        .allMatch(failure -> failure.matches("FAILED: 8[5-9][.].* by amount.*"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-9 a huge new run can be skipped",
-      withExceptions = AssertionError.class)
   void nineTenthsOfTheAmountHoldThoughARunFarLargerThanAnyBeforeItCanEscape() {
     passes(HUGE_RUNS);
+    passes(HUGE_RUNS + " --seed 2");
   }
 
   @Test
