@@ -150,7 +150,7 @@ class ComposedReplayTest implements Replay.Listener {
     query.measures().forEach(each -> byMeasure.put(each.name(), new Result.Unlisted(most, most)));
     List<Result.Row> rows = new ArrayList<>();
     for (int shop = 0; shop < shops; shop++) {
-      List<String> group = List.of("s" + shop, String.valueOf(paneMs - paneMs % 2000));
+      List<String> group = List.of("s" + shop, "0");
       var counts = Collections.nCopies(query.measures().size(), Bound.exact(1 + shop));
       rows.add(new Result.Row(group, counts, Result.Basis.EXACT, Set.of()));
     }
