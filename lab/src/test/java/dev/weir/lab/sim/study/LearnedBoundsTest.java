@@ -302,8 +302,11 @@ class LearnedBoundsTest {
   void theStrataOfAGroupAreAddedBlockByBlock() {
     use(SimulatedJobs.byCampaign(95));
     // Each region's share of a block varies widely, but together they always fill it.
-    read(0, block -> PackedEvent.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
-    Bound spend = spend(publish().result(), 0);
+    Bound spend = null;
+    for (int window = 0; window < 16; window++) { // Until no batch can be unmet.
+      read(0, block -> PackedEvent.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
+      spend = spend(publish().result(), 0);
+    }
 
     // A block's worth is sent with 15 significant bits.
     assertThat(spend.estimate()).isCloseTo(EVENTS * PRICE, withinPercentage(100 * 0x1p-15));
