@@ -35,7 +35,8 @@ final class OwnRecords {
   static boolean include(ConsumerRecord<byte[], byte[]> record, TopicNames names) {
     byte[] value = record.value();
     return value == null
-        || (value.length == 0 && record.topic().startsWith(names.inputEnds()))
+        || (value.length == 0
+            && (record.key() == null || record.topic().startsWith(names.inputEnds())))
         || CLAIM.matcher(openingOf(record.key()) + "=" + openingOf(value)).matches()
         || Arrays.stream(record.headers().toArray()).anyMatch(its -> its.key().startsWith("weir."))
         || isPieceOfARollup(record, names)
