@@ -125,7 +125,7 @@ final class PeriodSummary {
   ByteBuffer eventFor(DashboardSelection view, boolean alone) {
     GroupFilter picked = view.picked().filter();
     Optional<Row> seen = rowOf(picked, alone);
-    Row total = seen.or(() -> firstRow(picked, new int[0], alone)).orElseThrow();
+    Row total = seen.orElseGet(() -> sumOf(picked, alone));
     boolean isFull = view.covered().access().readsEveryGroup();
     var heading =
         new Heading(isFull, ShownUnusedEvents.of(unused, job, isFull, List.of(total.total)));
@@ -187,14 +187,20 @@ final class PeriodSummary {
   /** Takes a filter with one value of the first group field. Empty if the period lacks that. */
   private Optional<Row> rowOf(GroupFilter one, boolean alone) {
     return kept.size() < MOST_KEPT || kept.containsKey(one)
-        ? kept.computeIfAbsent(one, any -> firstRow(one, positions(0, 1), alone))
-        : firstRow(one, positions(0, 1), alone);
+        ? kept.computeIfAbsent(one, any -> seenRow(one, alone))
+        : seenRow(one, alone);
   }
 
-  private Optional<Row> firstRow(GroupFilter filter, int[] by, boolean alone) {
-    return store.totals().sum(span, filter, by, alone).totals().stream()
-        .findFirst()
-        .map(this::written);
+  /** A blank value may be two groups, null and empty text. */
+  private Optional<Row> seenRow(GroupFilter one, boolean alone) {
+    List<GroupTotal> groups = store.totals().sum(span, one, positions(0, 1), alone).totals();
+    return groups.size() > 1
+        ? Optional.of(sumOf(one, alone))
+        : groups.stream().findFirst().map(this::written);
+  }
+
+  private Row sumOf(GroupFilter filter, boolean alone) {
+    return written(store.totals().sum(span, filter, new int[0], alone).totals().get(0));
   }
 
   private Row written(GroupTotal total) {
