@@ -40,20 +40,28 @@ public final class AbsentGatewayWatch implements AutoCloseable {
       long nowMs = clock.getAsLong();
       if (nowMs >= dueMs) {
         JobHistory now = history.get();
-        look(nowMs - 2 * RetentionHold.savedWithinMs(now.outline(now.latest())));
+        if (needsRollups()) {
+          hold.holdIfUnsavedBefore(
+              nowMs - 2 * RetentionHold.savedWithinMs(now.outline(now.latest())));
+        }
         dueMs = nowMs + LOOK_EVERY_MS;
       }
     }
   }
 
-  /** For a merger that has stopped, since no node may run again before its last results expire. */
+  /**
+   * For a merger that has stopped, since no node may run again before its last results expire. It
+   * holds even if a rollup is newer than they are, since that may be the first of a backlog.
+   */
   public void lookLast() throws InterruptedException {
     CountDownLatch done = new CountDownLatch(1);
     try (var last =
         new RetryingThread(
             "weir-retention",
             () -> {
-              look(Long.MAX_VALUE);
+              if (needsRollups()) {
+                hold.hold();
+              }
               done.countDown();
             })) {
       last.start();
@@ -61,11 +69,9 @@ public final class AbsentGatewayWatch implements AutoCloseable {
     }
   }
 
-  private void look(long beforeMs) {
+  private boolean needsRollups() {
     JobHistory now = history.get();
-    if (now.unfinished().stream().map(now::outline).anyMatch(AbsentGatewayWatch::hasRollups)) {
-      hold.holdIfUnsavedBefore(beforeMs);
-    }
+    return now.unfinished().stream().map(now::outline).anyMatch(AbsentGatewayWatch::hasRollups);
   }
 
   private static boolean hasRollups(Job job) {

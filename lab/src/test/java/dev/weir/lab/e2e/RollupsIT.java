@@ -33,6 +33,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,29 @@ class RollupsIT {
       merger.kill();
 
       assertThat(daysKept(admin, site.topics().results())).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aMergerThatStopsKeepsABacklogOfWhichOnlyTheStartIsSaved(@TempDir Path folder)
+      throws Exception {
+    String hourly = JobFile.defaultText().replace("'10' SECOND", "'1' HOUR");
+    try (Site site = new Site(folder, "30s", hourly);
+        Admin admin = kafka.admin();
+        var producer = kafka.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      long fromMs = System.currentTimeMillis() - Duration.ofHours(3).toMillis();
+      ChildProcess merger = site.startNode("--roles", "reader,merger", "--start", fromMs);
+      site.awaitWindows(windows -> windows.size() >= 2);
+      await().atMost(Site.PATIENCE).until(() -> merger.output().contains("is running"));
+      merger.signal("STOP");
+      producer
+          .send(new ProducerRecord<>(site.topics().rollups(), 0, new byte[Long.BYTES], new byte[1]))
+          .get();
+      merger.signal("TERM");
+      merger.signal("CONT");
+
+      await().atMost(Site.PATIENCE).until(() -> daysKept(admin, site.topics().results()) == 400);
     }
   }
 
