@@ -31,4 +31,19 @@ Found by the check of promises, in `burst-small --seed 3101`.
 These fixes did not cure KNOWN-11. In its test a link gains 0.3 s of delay just before the close. The reader lends its last ranges at 0.3 and 0.45 s, over that same link, and helpers first fetch some of them at 1.44 s.
 Sampling them itself would take two round trips, and saving the partial two more, which is also too late.
 
+**A second attempt** changed one thing at a time, in the simulator. Nothing was kept.
+
+| Change | Closes of 11 that missed input, at a tenth of the CPU | At a twentieth | KNOWN-11's study |
+|---|--:|--:|---|
+| None | 2 | 10 | Fails |
+| Go by the last turn, and not the better of two | 0 | 8 | Not run |
+| From 0.35 s after the close, sample all that is left as one range | 0 | 10 | Fails |
+| Lend nothing later than 0.15 s after the close | Not run | Not run | Fails |
+| Count a reader as starved after 0.15 s | Not run | Not run | Fails |
+
+The first two only move the edge, and let a single pause start a skip in a window that would have been exact. They need a trial of that cost on real nodes.
+
+J-58 did not show on 32 simulated readers with 96 partitions, whose links paused for up to 0.5 s: none of 72 windows missed input.
+
 **Tests.** `SharedBacklogTest.helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread`, which was expected to fail, three in `LendingTest`, and `SlowTurnsTest`.
+`SharedBacklogTest.soDoHelpersThatLoseNearlyAllOfIt` is expected to fail.

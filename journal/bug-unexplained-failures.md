@@ -30,3 +30,6 @@ Each was seen in one trial, was flagged or marked, and has since lost its likely
 
 In [a trace of small nodes](bug-room-at-a-close.md#it-came-back-more-mildly), all three were killed and started again on crowded cores. The first to join took every partition, and gave four away a second later. At the next close, another rescued all six.
 That window came 19 s after its end, marked late, with 8 of its 2,162 events unread. It was recounted. Overlapping partials of which no choice covers the window would fit, but that was not traced.
+
+The simulator did not repeat it. All nodes were killed at 15 moments of a window, and came back 1.3 s apart. No window missed input, though the one that the outage of 8 s covered came up to 20 s after its end.
+Nor did any when one of two overloaded readers left the group and came back, at 15 moments. The simulator has no quotas.

@@ -15,6 +15,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulator checks that no offset is counted twice, and replays each result. */
 class SharedBacklogTest {
@@ -79,6 +80,23 @@ class SharedBacklogTest {
     cluster.nodes().get(0).cpuShare = 0.2;
     cluster.runUntil(CLOSE_MS - 500);
     cluster.nodes().subList(1, 4).forEach(helper -> helper.cpuShare = 0.1);
+    cluster.runUntil(CLOSE_MS + 3000);
+
+    assertThat(cluster.witness().report(WINDOWS).windows().get(WINDOWS - 1).reasons())
+        .doesNotContain("missing_input");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-57, readers that nearly stop at a close leave its end unread",
+      withExceptions = AssertionError.class)
+  void soDoHelpersThatLoseNearlyAllOfIt() {
+    SimulatedCluster cluster =
+        cluster(8000, new CpuCosts(1400, 8000, 16_000, 400, 4, 10_000), 6, 3, 0.35);
+    cluster.runUntil(CLOSE_MS - 6000);
+    cluster.nodes().get(0).cpuShare = 0.2;
+    cluster.runUntil(CLOSE_MS - 450);
+    cluster.nodes().subList(1, 3).forEach(helper -> helper.cpuShare = 0.05);
     cluster.runUntil(CLOSE_MS + 3000);
 
     assertThat(cluster.witness().report(WINDOWS).windows().get(WINDOWS - 1).reasons())
