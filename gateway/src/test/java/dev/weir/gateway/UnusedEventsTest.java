@@ -153,6 +153,17 @@ class UnusedEventsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: ROLLUPS-5, input that is lost uncounted is not taken to have been late",
+      withExceptions = AssertionError.class)
+  void soMayEventsThatWereLostBeforeAnyNodeCountedThem() throws Exception {
+    publishInEventTime(
+        window -> window.with("events_missing", null).with("reasons", List.of("missing_input")));
+
+    assertThat(degradedWindows()).isNotEmpty();
+  }
+
+  @Test
   void junkThatNamesNoGroupCountsOnlyAgainstTheWhole() throws Exception {
     served.add(withInvalid(window(0).row("small", "east", 0), 5).commit());
 

@@ -14,6 +14,7 @@ import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.bill.BillEdges;
+import dev.weir.engine.bill.ComposedRangeRecount;
 import dev.weir.engine.bill.TimeRangeRecount;
 import dev.weir.gateway.log.RangeLoader;
 import dev.weir.gateway.row.UnanswerableException;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
@@ -105,6 +107,9 @@ public record BillFromResults(
         bill.job().takesEveryEvent(sums) && !aggregates.contains(Aggregate.count(Condition.ALWAYS))
             ? Long.MAX_VALUE
             : aggregates.stream().mapToLong(fewestEvents).max().orElseThrow();
+    LongUnaryOperator closeOf =
+        endMs -> endMs + store.versions().scheduleAt(query, endMs - 1).latenessMs();
+    estimateWhereInputIsGone(exact, bill.job().sourcesOf(sums), closeOf);
     noteShortfalls(exact, stored, selected, fewestEvents);
     if (!query.isInEventTime()) {
       noteUnstatedDoubts(exact, stored);
@@ -112,8 +117,7 @@ public record BillFromResults(
     if (query.isInEventTime() && bill instanceof Bill.Composed composed) {
       for (Stretch closed : exact.covered()) {
         long endMs = OldData.readFor(() -> exact.lateCountedToMs(closed));
-        long closedMs = endMs + store.versions().scheduleAt(query, endMs - 1).latenessMs();
-        composed.countLateSince(kafka, closed, closedMs, stored);
+        composed.countLateSince(kafka, closed, closeOf.applyAsLong(endMs), stored);
       }
     }
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));
@@ -126,6 +130,17 @@ public record BillFromResults(
       totals.addAll(read.get());
     }
     return Optional.of(totals);
+  }
+
+  /** A search of what is left would miss late events that results allow for. */
+  private void estimateWhereInputIsGone(ExactSums exact, long sources, LongUnaryOperator closeOf) {
+    for (Stretch closed : exact.covered()) {
+      OldData.readFor(() -> exact.firstLateEstimateMs(closed))
+          .map(closeOf::applyAsLong)
+          .filter(
+              sinceMs -> !ComposedRangeRecount.holdsInputSince(kafka, history, sources, sinceMs))
+          .ifPresent(gone -> exact.takeLateEstimatesAfter(closed));
+    }
   }
 
   private List<String> held(List<String> group) {

@@ -56,6 +56,16 @@ public final class ComposedRangeRecount {
     return bill.read(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run(edges));
   }
 
+  /** Whether {@link #countLateSince} would see all that has come since a time. */
+  public static boolean holdsInputSince(
+      KafkaSettings kafka, JobHistory history, long sources, long sinceMs) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      return new RetainedInput(kafka, admin, history, sources, sinceMs).isWhole();
+    } catch (UnknownTopicOrPartitionException deleted) {
+      return false;
+    }
+  }
+
   /**
    * Counts a bill's late events in what is left of the input from a time on, by the log's clock.
    * All of its windows had closed by then.

@@ -16,9 +16,12 @@ import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.gateway.totals.UnusedEvents;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -66,6 +69,7 @@ public final class ExactSums {
   private final QueryAcrossVersions lineage;
   private final List<Version> versions = new ArrayList<>();
   private final List<Stretch> covered = new ArrayList<>();
+  private final Set<Stretch> estimated = new HashSet<>();
   private final Stretch range;
   private final List<Aggregate> aggregates;
 
@@ -170,11 +174,22 @@ public final class ExactSums {
    * exactly. {@link #unused} has none from later ones.
    */
   public long lateCountedToMs(Stretch stretch) {
-    return lineage.versions().stream()
-        .flatMap(each -> each.facts().firstWithLateError(stretch.toMs).stream())
-        .findFirst()
+    return firstLateEstimateMs(stretch)
+        .filter(any -> !estimated.contains(stretch))
         .or(lineage::summedToMs)
         .orElseThrow();
+  }
+
+  /** The position of the first window after a stretch that has only estimated its late events. */
+  public Optional<Long> firstLateEstimateMs(Stretch stretch) {
+    return lineage.versions().stream()
+        .flatMap(each -> each.facts().firstWithLateError(stretch.toMs).stream())
+        .findFirst();
+  }
+
+  /** For when the input of such windows is gone, so that only their results can say what came. */
+  public void takeLateEstimatesAfter(Stretch stretch) {
+    estimated.add(stretch);
   }
 
   /** By time, the doubt about each end of the range that a covered window has. */

@@ -176,6 +176,18 @@ class LateEventsIT {
 
       assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
           .contains("20 events are left out");
+
+      site.expire(site.input());
+      MistakesIT.assertExplained(
+          site.start(
+              "bill",
+              "--namespace",
+              site.topics().namespace(),
+              "--from",
+              windowMs,
+              "--to",
+              windowMs + 1),
+          "late_input");
     }
   }
 
