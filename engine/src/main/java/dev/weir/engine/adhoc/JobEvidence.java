@@ -1,17 +1,16 @@
 package dev.weir.engine.adhoc;
 
+import dev.weir.engine.bill.RetainedInput;
+
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
-import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.ExactTotals;
-import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
 import dev.weir.engine.loss.InputInspection;
-import dev.weir.engine.recount.JobTopicRangeReader;
 import dev.weir.engine.table.MisreadSearch;
 import dev.weir.engine.table.RowsOfTheTime;
 import dev.weir.kafka.KafkaFutures;
@@ -19,17 +18,13 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 
 /**
@@ -116,7 +111,8 @@ public final class JobEvidence {
             .flatMapToLong(loss -> LongStream.of(loss.fromMs(), loss.seenMs()))
             .anyMatch(
                 atMs -> hasLostPublished(known, Math.max(fromMs, Math.min(toMs - 1, atMs))))) {
-      return Optional.of("The log has lost events of this range that a node had seen.");
+      return Optional.of(
+          "The log has lost events of this range that a node had seen, or its topic was made again.");
     }
     return gaps.doubts().stream()
         .reduce(InputDoubt::through)
@@ -128,11 +124,8 @@ public final class JobEvidence {
 
   /** Whether the log lacks what the result for a time had, as after its topic was created again. */
   private boolean hasLostPublished(JobHistory known, long timeMs) {
-    Job job = known.jobAt(timeMs);
-    long sources = sourcesIn(job.topics());
-    try (var reader = new JobTopicRangeReader(kafka, admin, sources)) {
-      return sources != 0 && !reader.extents(known, job.windowOf(timeMs)).lostWindows().isEmpty();
-    }
+    long sources = sourcesIn(known.jobAt(timeMs).topics());
+    return sources != 0 && new RetainedInput(kafka, admin, known, sources, timeMs).mayBeLost();
   }
 
   /**
@@ -144,29 +137,14 @@ public final class JobEvidence {
   }
 
   private Optional<Boolean> hasDeletedSince(JobHistory known, long timeMs) {
-    long firstMs = known.first().firstWindowMs();
-    Job job = known.jobAt(Math.max(timeMs, firstMs));
-    long windowMs = job.windowOf(Math.max(timeMs, firstMs));
-    if (!job.topics().containsAll(topics)) {
+    long sinceMs = Math.max(timeMs, known.first().firstWindowMs());
+    List<String> ofJob = known.jobAt(sinceMs).topics();
+    if (!ofJob.containsAll(topics)) {
       return Optional.empty();
     }
-    Map<TopicPartition, PartitionWindowOffsets> window = new HashMap<>();
-    try (var reader = new JobTopicRangeReader(kafka, admin, sourcesIn(job.topics()))) {
-      PublishedOffsetRanges ranges = reader.extents(known, windowMs);
-      IntStream.range(0, ranges.input().partitions())
-          .filter(ranges.input().isWanted())
-          .forEach(p -> window.put(known.partitions().at(p), ranges.of(windowMs, p)));
-    }
-    var asked =
-        window.keySet().stream().collect(Collectors.toMap(p -> p, p -> OffsetSpec.earliest()));
-    var starts = KafkaFutures.await(admin.listOffsets(asked).all());
-    boolean hasDeleted =
-        window.keySet().stream()
-            .anyMatch(
-                p -> window.get(p).hasStart() && window.get(p).from() < starts.get(p).offset());
-    boolean knowsAll =
-        timeMs >= firstMs && window.values().stream().allMatch(PartitionWindowOffsets::hasStart);
-    return hasDeleted || knowsAll ? Optional.of(hasDeleted) : Optional.empty();
+    return new RetainedInput(kafka, admin, known, sourcesIn(ofJob), sinceMs)
+        .hasDeleted()
+        .filter(hasDeleted -> hasDeleted || sinceMs == timeMs);
   }
 
   /** Empty if no job is known to read the query's topics. */

@@ -278,6 +278,34 @@ class QueryAndRemoveIT {
     }
   }
 
+  @Test
+  void aTopicThatWasMadeAgainIsNotTakenForEmptyWhereNoResultSpeaks() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      long firstMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      node.kill();
+      admin.deleteTopics(List.of(site.input())).all().get();
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> site.createInput(1, "LogAppendTime"));
+      long sentMs;
+      try (var producer = Impressions.producer(Map.of())) {
+        sentMs =
+            producer
+                .send(new ProducerRecord<>(site.input(), EVENT.formatted("c", 1)))
+                .get()
+                .timestamp();
+      }
+      String sql = "SELECT COUNT(*) FROM events";
+
+      MistakesIT.assertExplained(query(site, firstMs - 600_000, sentMs + 1, sql), "made again");
+      assertThat(rows(Site.succeed(query(site, sentMs, sentMs + 1, sql)))).containsExactly("1,1,1");
+    }
+  }
+
   /** Ten records of a time, ten from a minute before it, and ten more of that time. */
   private static void sendAroundLateRecords(Site site, long atMs) throws Exception {
     try (var producer = Impressions.producer(Map.of())) {
