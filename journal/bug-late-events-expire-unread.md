@@ -7,6 +7,7 @@ Found by an independent trial of rollups and retention.
 **Cause.** Where results only estimate late events, a bill searches the input instead. It did so even if that input was gone.
 
 **Fix.** It first asks whether the input since then is whole (`RetainedInput`). If not, it goes by the results' counts, as totals do.
+A reading of the input counts the offsets that were deleted after its range as possibly late.
 
 **Cost.** After such a loss, an earlier bill needs `--accept late_input` if the unread events exceed its tolerance.
 

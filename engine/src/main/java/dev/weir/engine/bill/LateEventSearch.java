@@ -58,6 +58,22 @@ record LateEventSearch(
     add(bill, () -> tailsBefore(readFrom, offsets), threads);
   }
 
+  /** Any offset that was deleted after a partition's may have held a late event. */
+  void noteDeletedAfter(ExactTotals bill, Map<Integer, Long> readTo) {
+    long deleted =
+        offsets(readTo.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED).entrySet().stream()
+            .mapToLong(start -> Math.max(0, start.getValue() - readTo.get(start.getKey())))
+            .sum();
+    if (deleted > 0) {
+      bill.note(
+          new Shortfall(
+              ShortfallCause.LATE_INPUT,
+              deleted,
+              "%d later records are deleted, and may have been late events of this time."
+                  .formatted(deleted)));
+    }
+  }
+
   private List<Tail> tailsBefore(Map<Integer, Long> ends, long offsets) {
     Map<Integer, Long> starts = offsets(ends.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED);
     List<Tail> tails = new ArrayList<>();

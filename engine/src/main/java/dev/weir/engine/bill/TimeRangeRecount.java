@@ -193,6 +193,7 @@ public final class TimeRangeRecount {
     }
     if (closesEventTime) {
       countLate(input.admin, readTo, totals);
+      search(input.admin, toMs).noteDeletedAfter(totals, readTo);
     }
     return totals;
   }
