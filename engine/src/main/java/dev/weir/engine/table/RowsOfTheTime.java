@@ -61,6 +61,13 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
           .map(version -> joined.get(version.jobVersion()));
     }
 
+    long rowsMs(long eventMs) {
+      return history
+          .filter(job -> joinedAt(eventMs).isPresent())
+          .map(job -> job.outline(job.at(eventMs)).windowOf(eventMs))
+          .orElse(eventMs);
+    }
+
     Optional<TableRows> recordedAt(long paneMs) {
       FollowedTable its = joinedAt(paneMs).orElse(null);
       if (paneMs >= unsettledFromMs
@@ -157,14 +164,14 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
   /**
    * The time whose rows an event sees: the start of its pane if a job joined them, or else its own.
    */
+  @Override
+  public long rowsMs(FollowedTable table, long eventMs) {
+    return byId.get(idOf(table)).rowsMs(eventMs);
+  }
+
+  /** The latest of those times, which gives each table the same rows as the event's own does. */
   public long rowsMsOf(long eventMs) {
-    for (Past past : byId.values()) {
-      if (past.joinedAt(eventMs).isPresent()) {
-        JobHistory job = history.orElseThrow();
-        return job.outline(job.at(eventMs)).windowOf(eventMs);
-      }
-    }
-    return eventMs;
+    return byId.values().stream().mapToLong(past -> past.rowsMs(eventMs)).max().orElse(eventMs);
   }
 
   /** Throws if an event has needed a row that only a topic could have shown, and does not. */

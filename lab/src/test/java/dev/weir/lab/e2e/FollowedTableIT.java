@@ -373,6 +373,50 @@ class FollowedTableIT {
     }
   }
 
+  @Test
+  void aQueryJoinsATableThatTheJobDoesNotAtEachEventsOwnTime() throws Exception {
+    String withAgencies =
+        JOB.replace(
+            "queries:",
+            """
+              agencies:
+                topic: impressions_agencies
+                columns: {campaign_id: {type: text}, agency: {type: text}}
+            queries:""");
+    try (Site site = new Site(folder, "4s", withAgencies);
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      site.createInput(1, "CreateTime");
+      createTable(site, Map.of());
+      String agencies = site.input() + "_agencies";
+      KafkaFutures.await(admin.createTopics(List.of(new NewTopic(agencies, 1, (short) 1))).all());
+      put(site, producer, "a", "x");
+      site.startNode("--roles", "reader,merger");
+      long fromMs = site.awaitWindows(windows -> windows.size() > 1).get(1).windowStart();
+      for (int atMs : List.of(0, 500)) {
+        byte[] row =
+            "{\"campaign_id\":\"a\",\"agency\":\"from %d\"}".formatted(atMs).getBytes(UTF_8);
+        KafkaFutures.await(
+            producer.send(
+                new ProducerRecord<>(agencies, 0, fromMs + atMs, "a".getBytes(UTF_8), row)));
+      }
+      KafkaFutures.await(
+          producer.send(
+              new ProducerRecord<>(
+                  site.input(), 0, fromMs + 1000, null, event(site, "a").value())));
+      String sql =
+          ("SELECT agency, advertiser, COUNT(*) FROM %s AS e JOIN campaigns AS c ON e.campaign_id = c.campaign_id"
+                  + " JOIN agencies AS a ON e.campaign_id = a.campaign_id GROUP BY agency, advertiser")
+              .formatted(site.input());
+      Path own = site.write("own.yaml", site.jobText());
+
+      assertThat(
+              Site.succeed(
+                  site.start("query", "--job", own, "--from", fromMs, "--to", fromMs + 2000, sql)))
+          .contains("\"from 500\",\"x\",1,");
+    }
+  }
+
   private static Predicate<Long> spendOf(long events) {
     return spend -> spend == 7 * events;
   }

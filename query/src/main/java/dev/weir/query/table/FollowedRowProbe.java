@@ -30,10 +30,10 @@ public record FollowedRowProbe(
 
   @Override
   public FieldFormula inPane(long startMs, Map<Object, Object> shared) {
+    RowsOfPanes.Finder finder = RowsOfPanes.finderOf(table);
+    long rowsMs = finder.rowsMs(table, startMs);
     return among(
-        (TableRows)
-            shared.computeIfAbsent(table, any -> RowsOfPanes.finderOf(table).find(table, startMs)),
-        startMs);
+        (TableRows) shared.computeIfAbsent(table, any -> finder.find(table, rowsMs)), rowsMs);
   }
 
   FollowedRowProbe among(TableRows found, long startMs) {

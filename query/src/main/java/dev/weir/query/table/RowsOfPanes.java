@@ -14,6 +14,11 @@ public final class RowsOfPanes {
   public interface Finder {
     TableRows find(FollowedTable table, long paneMs);
 
+    /** The time whose rows of a table are joined by the events that ask for those of another. */
+    default long rowsMs(FollowedTable table, long askedMs) {
+      return askedMs;
+    }
+
     /** It never waits. */
     default Readiness readiness(FollowedTable table, long paneMs) {
       return Readiness.READY;
