@@ -125,7 +125,7 @@ final class BillOptions {
               + " a positive value is within 0.8% of the larger of their sizes.");
     }
     noteLeftOut(bill.leftOut());
-    return BillCsv.print(bill, totals, System.out) ? 0 : 1;
+    return Weir.exitCodeOfAnswer(BillCsv.print(bill, totals, System.out));
   }
 
   private static List<ExactTotals> readInstead(KafkaSettings settings, Bill bill, String why) {

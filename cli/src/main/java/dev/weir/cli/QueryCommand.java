@@ -180,7 +180,7 @@ final class QueryCommand implements Callable<Integer> {
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
       explain(query, answer);
       shortfalls.all().forEach(each -> note(each.explanation()));
-      return isPrinted ? 0 : 1;
+      return Weir.exitCodeOfAnswer(isPrinted);
     }
   }
 

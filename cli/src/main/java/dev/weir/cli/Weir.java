@@ -91,4 +91,11 @@ public final class Weir {
     }
     throw failure;
   }
+
+  static int exitCodeOfAnswer(boolean isPrinted) {
+    if (!isPrinted) {
+      System.err.println("weir: The answer is cut short, since standard output is full or closed.");
+    }
+    return isPrinted ? 0 : 1;
+  }
 }
