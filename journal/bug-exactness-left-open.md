@@ -9,6 +9,7 @@ An audit of the limits that the documents stated listed these. None is fixed. Th
 | J-32: a result lacks a delayed producer's events, unflagged | At the deadline the log is the same as if that producer were idle. Only flagging every result holds for both. Totals and bills count the events once they come |
 | J-23: totals before format 5 are not judged by group | Those results name no unused event's group. Charging each group with all of them would let one junk record degrade every small group's past, at the upgrade. Bills read the input instead |
 | J-75, J-64: old totals turn degraded, and a bill from results alone may be refused needlessly | Results date late events only roughly, and before format 4 not at all. While the input lasts, `bill` reads it before it refuses, and so agrees with `recount` |
+| J-78: a first window has no bill if all older events have expired | A log whose deleted records were in that window answers every request as one whose were older does |
 | J-18: a node from before format 3 publishes into a later job | Its code is released, and its records name no job |
 
 ## A fix needs a new stored format
@@ -19,7 +20,6 @@ Each has a test that is expected to fail. All are flagged or refused, and `weir 
 |---|---|
 | J-70: a bare `AVG`, or a percentile in an expression, has no total | Rows that carry aggregates which the query does not select |
 | J-61: a recount that is too large is given up | Rows and partials with no limit on a name, and sums that are not doubles |
-| CHANGE-1: a removed query's last windows, beside another composed query | A ledger with a time for each query. With one time, waiting holds up the other query's recounts for the whole `lateness` |
 
 ## J-22: 5,034 totals that were not the true one
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bounded list of groups never understates what one of them had. */
 class UnusedByGroupTest {
@@ -40,5 +41,18 @@ class UnusedByGroupTest {
         (group, events) ->
             assertThat(events - saved.listed().getOrDefault(group, Counts.NONE).all())
                 .isBetween(0L, saved.slack()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TOLERANCE-5, groups beyond the list are charged with others' events",
+      withExceptions = AssertionError.class)
+  void aGroupWithNoUnusedEventIsChargedWithNone() {
+    var ofOthers = new UnusedByGroup.Tally();
+    for (int group = 0; group < 200; group++) {
+      ofOthers.add(List.of("g" + group), new UnusedByGroup.Counts(1, 0, 0));
+    }
+
+    assertThat(ofOthers.result().unlistedOfOne().all()).isZero();
   }
 }

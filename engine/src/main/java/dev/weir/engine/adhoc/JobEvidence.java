@@ -1,7 +1,5 @@
 package dev.weir.engine.adhoc;
 
-import dev.weir.engine.bill.RetainedInput;
-
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
@@ -10,6 +8,7 @@ import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.bill.MissingSchemaCheck;
+import dev.weir.engine.bill.RetainedInput;
 import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.table.MisreadSearch;
 import dev.weir.engine.table.RowsOfTheTime;
