@@ -178,16 +178,9 @@ class LateEventsIT {
           .contains("20 events are left out");
 
       site.expire(site.input());
-      MistakesIT.assertExplained(
-          site.start(
-              "bill",
-              "--namespace",
-              site.topics().namespace(),
-              "--from",
-              windowMs,
-              "--to",
-              windowMs + 1),
-          "late_input");
+      assertRefused(site, windowMs, windowMs + 1, "20 later records are deleted");
+      assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
+          .contains("events are left out");
     }
   }
 
