@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Ends the node if Kafka goes back in time, as after a restore from a backup. All that the node
  * knows is then of a log that is gone, and Kafka's clients ignore leader epochs below those that
- * they have seen. The sign is the end of the input-ends topic, which grows every second.
+ * they have seen. The sign is the end of the input-ends topic, which grows every second. After a
+ * long silence, it is that other records lie before the old end.
  */
 public final class RestoreWatcher implements WorkerThread.Task {
 
@@ -45,6 +47,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private final TopicPartition partition;
   private Uuid topicId;
   private long reached;
+  private SeenRecords seen = new SeenRecords(this::ask);
   private volatile boolean isRestored;
   private volatile long checkedNs = System.nanoTime();
   private volatile boolean isAwaited;
@@ -143,20 +146,27 @@ public final class RestoreWatcher implements WorkerThread.Task {
     }
   }
 
-  private boolean hasGoneBack() {
+  private ListOffsetsResultInfo ask(OffsetSpec spec) {
     var options = new ListOffsetsOptions().timeoutMs(ANSWER_MS);
-    var ends = context.admin().listOffsets(Map.of(partition, OffsetSpec.latest()), options);
-    long end = await(ends.partitionResult(partition)).offset();
-    if (topicId == null || end < reached) {
+    return await(
+        context.admin().listOffsets(Map.of(partition, spec), options).partitionResult(partition));
+  }
+
+  private boolean hasGoneBack() {
+    long end = ask(OffsetSpec.latest()).offset();
+    boolean isReplaced = System.nanoTime() - checkedNs > RECENT_NS && seen.areReplaced();
+    if (topicId == null || end < reached || isReplaced) {
       Uuid id = topicId();
       if (id.equals(topicId)) {
         // That end may be a deposed leader's, which cannot acknowledge a write.
-        return ProvenEnd.ofCompacted(context.kafka(), partition).offset() <= reached;
+        return isReplaced || ProvenEnd.ofCompacted(context.kafka(), partition).offset() <= reached;
       }
       topicId = id;
+      seen = new SeenRecords(this::ask);
       end = 0; // It may be that of a topic which has just been deleted.
     }
     reached = end;
+    seen.reach(end);
     return false;
   }
 

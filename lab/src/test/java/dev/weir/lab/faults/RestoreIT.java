@@ -6,8 +6,13 @@ import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +89,33 @@ class RestoreIT {
       await().atMost(PATIENCE).until(() -> !job.node.isAlive());
       assertThat(job.node.logged("Kafka has gone back in time")).isPositive();
       assertThat(job.refusal(lostMs)).contains("in doubt");
+    }
+  }
+
+  @Test
+  void soDoesOneThatIsAwayUntilTheLogHasGrownAgain() throws Exception {
+    try (var job = WatchedJob.onALoneBroker(folder, true)) {
+      job.startNode();
+      backUp(job);
+      long lostMs = job.send();
+      job.awaitWatchPast(lostMs + 3 * WINDOW_MS);
+
+      job.node.pause();
+      job.broker.kill();
+      job.broker.restoreDisk();
+      job.cluster.startBrokers();
+      try (var otherNode = job.cluster.kafka().unshared().producer(Map.of())) {
+        var record =
+            new ProducerRecord<>(new TopicNames("weir").inputEnds(), 0, new byte[1], new byte[0]);
+        Stream.generate(() -> otherNode.send(record))
+            .limit(5000)
+            .toList()
+            .forEach(KafkaFutures::await);
+      }
+      job.node.resume();
+
+      await().atMost(PATIENCE).until(() -> !job.node.isAlive());
+      assertThat(job.node.logged("Kafka has gone back in time")).isPositive();
     }
   }
 
