@@ -23,4 +23,4 @@ next version has format 3. The old build exits at such a record, and later build
 **What is left.** Nothing in Kafka refuses a write by its build, so this is a race, though an unequal one. The old node needs one fetch to hear that it must stop. To publish it must
 be refused, back off, claim, read the ledger and find a window that is due. A node that has been away for longer than Kafka keeps its id is not noticed.
 
-**Test.** `OwnTopicsIT.aNewJobFencesAndStopsTheOlderMergersOfOneThatWasDeleted`. The suite has no older build, so that was run by hand.
+The fix and its test were [removed](stored-jobs.md) once an upgrade from those builds required stopping every node.

@@ -27,6 +27,7 @@ An upgraded job's `composer-ledger` is reported in this way too, and gains nothi
 - A job of `a85f4f5d` was rolled forward, back and forward, and its format raised. Then the leader was killed, and then the last node, which was replaced. All 26 composed
   windows came once. The leader had claimed under the new id 0.6 s after the boundary.
 
-**Not shown.** No freeze was run after this. The holds of 20 s in 3 of 22 freezes may have had the same cause, or another.
+**Freezes (J-37).** Before this, a frozen broker had held composed windows for 20 s in 3 of 22 freezes. Later, with two nodes, each of three brokers was frozen for 3, 6, 12 and 25 s.
+No composed window that was looked at came more than 9 s after its end, and plain ones took up to 8 s. Twelve freezes do not rule the old rate out.
 
 **Tests.** `WriterIdsTest`, `PlacementIT`, and `StoredJobsIT`, which raises the format of a running composed job.

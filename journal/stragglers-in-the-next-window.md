@@ -21,6 +21,12 @@ The prototype was not committed. It ran once through `lab/promises/check broker-
   Only cuts by arrival hold events to those times, and a topic with producers' timestamps already has them.
 - The same log would give different bills, depending on whether a node happened to prove a close before the step.
 
-No design keeps both the definition and the deadline: a result is due 2 s after its close, and a clock can step back at any later time.
+## Why no flag or wait can help
+
+Take any run in which a partition is quiet from a window's close until its result is committed. Make a second run that is the same up to that commit, after which the leader's clock steps back and it takes an event.
+Every answer that Kafka gave before the commit is the same in both, so the result is too. But the window has one more event in the second. So a result that holds in both must have no upper bound, and one that is flagged in the second is flagged in the first.
+That would be every window with a quiet partition. Waiting only moves the commit.
+
+`broker-clocks` is that second run: it steps the clock once the result is final. What can be seen later is already said, by the next result's `stragglers_before` and by a recount.
 
 **Test.** `LostInputIT.everyEventIsInAResultThoughItsBrokersClockSteppedBack` is expected to fail.
