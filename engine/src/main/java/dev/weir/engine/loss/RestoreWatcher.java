@@ -158,8 +158,11 @@ public final class RestoreWatcher implements WorkerThread.Task {
     if (topicId == null || end < reached || isReplaced) {
       Uuid id = topicId();
       if (id.equals(topicId)) {
-        // That end may be a deposed leader's, which cannot acknowledge a write.
-        return isReplaced || ProvenEnd.ofCompacted(context.kafka(), partition).offset() <= reached;
+        // That end may be a deposed leader's, which cannot acknowledge a write. But the log may
+        // grow back before that write.
+        return isReplaced
+            || ProvenEnd.ofCompacted(context.kafka(), partition).offset() <= reached
+            || seen.areReplaced();
       }
       topicId = id;
       seen = new SeenRecords(this::ask);
