@@ -10,4 +10,6 @@ Found by reading, after an independent trial of slow links.
 
 **Cost.** A leader that is slow and then freezes holds up the cutting of missed boundaries for longer. Cuts over such a link are still uncertain, since no end can be read within 0.5 s of its boundary.
 
+**What is left.** Cutting by timestamps takes many round trips. In one run at 1.1 s, the first such cut came 32 s after its boundary, so results missed input until their recounts.
+
 **Test.** `SplitBrokerTest.aCutterLearnsToWait…`.

@@ -7,6 +7,7 @@ Found by an independent trial of splits and restores.
 **Cause.** The only sign of a restore was that the input-ends topic ended sooner than before. The other node had made it grow back.
 
 **Fix.** A node also notes that topic's latest stamp. After 3 s without a check, it searches for a later stamp before the old end (`SeenRecords`). No clock has to be right for that.
+It searches too if the log grows back while a short end is being proved.
 
 **Cost.** One more small request a second from each node. The sign goes if Kafka compacts all those offsets away first, so still restart every node after a restore.
 
