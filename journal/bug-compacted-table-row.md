@@ -1,4 +1,4 @@
-# A window joined an old row, since its own was compacted away in an outage (COMPACTED-1)
+# A window joined an old row, since its own was compacted away in an outage (COMPACTED-1, J-1, J-2, J-3, J-4)
 
 **How it showed.** `sources-and-table` broke P59 with seeds 2901 and 3001, [after the deposed leader was dealt with](bug-stale-table-row.md#on-real-brokers). All nodes were down for 18 s, a campaign moved twice
 in that time, and the windows between the moves had the owner from before both. They said exact, and their recounts agreed.
@@ -70,11 +70,11 @@ Each of those four cases was given a test in `TableKeeperIT`, and each test fail
 
 | Case | Before | Now |
 |---|---|---|
-| A producer's clock is wrong | With one that was 100 s slow, the doubt was empty | No timestamp is used |
-| A key is in two partitions | Its record in the other partition hid the start of the doubt, since a key's versions cannot go back in time | The doubt is stated last, as rows with record keys of their own. The later of two rows with one join key wins, so they hide all else, and the history needs no new field |
-| A value is cleaned during the first copy | Its key had no row | A gap makes the copy read on to newer ends, so nothing is lost and nothing is flagged. A sweep does the same. A first copy that outlasts `delete.retention.ms` sweeps once |
+| A producer's clock is wrong (J-1) | With one that was 100 s slow, the doubt was empty | No timestamp is used |
+| A key is in two partitions (J-2) | Its record in the other partition hid the start of the doubt, since a key's versions cannot go back in time | The doubt is stated last, as rows with record keys of their own. The later of two rows with one join key wins, so they hide all else, and the history needs no new field |
+| A value is cleaned during the first copy (J-3) | Its key had no row | A gap makes the copy read on to newer ends, so nothing is lost and nothing is flagged. A sweep does the same. A first copy that outlasts `delete.retention.ms` sweeps once |
 | Record keys are not the join keys | A lost value was not taken to have replaced another key's row | Every row is unknown for the outage. One row says so, however large the table is |
-| The topic is deleted, made again or truncated in an outage | Old rows passed for exact | Every row is unknown until it is written again or swept away, and so is the lack of a row |
+| The topic is deleted, made again or truncated in an outage (J-4) | Old rows passed for exact | Every row is unknown until it is written again or swept away, and so is the lack of a row |
 
 Reading the code for this showed two more holes. A copier that took over a sweep took it for that of a new topic, and settled the outage before it had deleted any row. And a key that retention had removed left no trace. Both are closed, and neither has a test of its own.
 

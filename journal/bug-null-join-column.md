@@ -6,7 +6,7 @@ Found by an independent trial of tables and sources.
 
 **Cause.** A null was taken for an absent member, which the record's key supplies.
 
-**Fix.** `RowValueReader` tells them apart. In Avro and Protobuf, a member that the schema declares is never absent. Histories of running jobs already
+**Fix.** `RowValueReader` tells them apart. In Avro and Protobuf, a member that the schema declares is never absent, but for [a plain proto3 string](bug-protobuf-id-in-key.md). Histories of running jobs already
 hold such rows, so each step now ends with a change that does nothing, and that older builds never write. A copier that does not find it makes every
 row again of its record. A new field in the step would have stopped older nodes.
 

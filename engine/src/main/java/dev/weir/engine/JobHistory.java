@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.format.FormatFeature;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JobIdHeader;
@@ -345,12 +347,28 @@ public final class JobHistory {
 
   /** The job by which a version writes a window, which knows if any of its panes is misread. */
   public Job jobFor(ComposedWindow window, JobManifest last) {
-    long earlinessMs = window.composition().eventTime().map(time -> time.earlinessMs()).orElse(0L);
-    int first = versions.indexOf(at(window.result().windowMs() - earlinessMs));
-    boolean isMisread =
-        versions.subList(first, versions.indexOf(last) + 1).stream()
-            .anyMatch(version -> outline(version).isMisread(window.composition().stated()));
-    return isMisread ? job(last).withMisreadPanes(window.query()) : job(last);
+    return isMisread(window.composition().paneQuery(), window.result().windowMs(), last)
+        ? job(last).withMisreadPanes(window.query())
+        : job(last);
+  }
+
+  /** Whether a window that a version wrote may have events which an earlier release misread. */
+  public boolean isMisread(Query query, long windowMs, JobManifest last) {
+    long earlinessMs =
+        query
+            .composition()
+            .flatMap(ComposedQuery::eventTime)
+            .map(time -> time.earlinessMs())
+            .orElse(0L);
+    int end = last.jobVersion() - 1;
+    return versions
+        .subList(Math.min(end, versions.indexOf(at(windowMs - earlinessMs))), end + 1)
+        .stream()
+        .anyMatch(
+            version ->
+                outline(version).isMisread(query)
+                    || marksOf(version.jobVersion(), query.name()).stream()
+                        .anyMatch(mark -> mark.standsIn(windowMs, windowMs + 1, marks)));
   }
 
   public Job jobAt(long timeMs) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -79,7 +80,33 @@ class MisreadResultsTest {
     for (JobManifest next : List.of(old, old.next(file, 50_000, 5, false))) {
       history = history.plus(JsonRecords.write(next), new TopicNames("weir"));
     }
-    ComposedQuery composition = first.job().queries().get(1).composition().orElseThrow();
+    assertFlagged(history, startMs, isMisread);
+  }
+
+  @Test
+  void aMarkHoldsAgainstAComposedWindowUntilItIsAnswered() {
+    String file =
+        """
+        topic: t
+        fields: {a: {type: text}}
+        queries:
+          p: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)"}
+          q: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '100' SECOND)"}""";
+    var first = new JobManifest(file, 0, 7, 1, "id");
+    JobHistory history =
+        JobHistory.of(first, first.job())
+            .plus(JsonRecords.write(first.next(file, 50_000, 5, false)), new TopicNames("weir"))
+            .with(List.of(new MisreadMark("WRONG_ROW", 1, "q", -100_000, JobHistory.OPEN_END)));
+    var answer = new MisreadMark("WRONG_ROW", 1, "q", -100_000, JobHistory.OPEN_END, true);
+
+    assertFlagged(history, 0, true);
+    assertFlagged(history, 100_000, false);
+    assertFlagged(history.with(List.of(answer)), 0, false);
+  }
+
+  private static void assertFlagged(JobHistory history, long startMs, boolean isMisread) {
+    ComposedQuery composition =
+        history.job(history.first()).queries().get(1).composition().orElseThrow();
     var answer = new Result.Answer(composition.stated(), List.of(), Map.of(), Set.of());
     var result = new Result(startMs, 0, 0, 0, 0, OptionalLong.of(0), 0, 0, List.of(answer));
     var window =

@@ -168,6 +168,21 @@ class ChangedJobTest {
   }
 
   @Test
+  void soItDoesFromTheWindowsOfAHistory() throws Exception {
+    served.add(window(0, 5).commit());
+    served.add(window(1, 7).commit());
+    store.disbelieve(
+        Set.of(new MisreadMark("WRONG_ROW", 1, "pacing", START + WINDOW, Long.MAX_VALUE)));
+
+    for (String recounts : List.of("true", "false")) {
+      var history = served.get(PACING + "history?recounts=" + recounts + "&from=" + START).json();
+      assertThat(history.at("/windows/0/rows/0/measures/spend")).isEqualTo(json(exact(5)));
+      assertThat(history.at("/windows/1/rows/0/measures/spend/high").isNull()).isTrue();
+      assertThat(history.at("/windows/1/rows/0/reasons").toString()).contains("misread");
+    }
+  }
+
+  @Test
   void totalsRunAcrossWindowsOfTwoLengths() throws Exception {
     served.add(window(0, 5).commit());
     log.change(store, 1, file -> file.replace("'10' SECOND", "'5' SECOND"));

@@ -88,7 +88,8 @@ public final class FlattenersByJobVersion {
     return queryIn(job)
         .map(
             found ->
-                new ResultFlattener(job, found, version.arrival() != null, withSchema, untilMs));
+                new ResultFlattener(job, found, version.arrival() != null, withSchema, untilMs)
+                    .disbelieving(windowMs -> history.get().isMisread(found, windowMs, version)));
   }
 
   private Optional<Query> queryIn(Job job) {

@@ -17,6 +17,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.WindowSpec;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.kafka.JsonRecords;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /**
  * Turns one query's results and recounts into the rows of one table, with a key for each.
@@ -96,11 +98,13 @@ public final class ResultFlattener {
   private static final String SOURCE = "source";
 
   private final String query;
+  private final double least;
   private final boolean hasJsonRows;
   private final long sharesStartsBeforeMs;
   private final List<Column> columns = new ArrayList<>();
   private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
   private final Optional<ObjectNode> schema;
+  private LongPredicate isMisread = windowMs -> false;
 
   /**
    * With a schema, each value is wrapped as Kafka Connect's JSON converter expects. Columns that
@@ -111,6 +115,7 @@ public final class ResultFlattener {
   public ResultFlattener(
       Job job, Query query, boolean byArrival, boolean withSchema, long otherWindowsUntilMs) {
     this.query = query.name();
+    least = job.leastOf(query);
     hasJsonRows = job.output().hasJsonRows();
     copy(Type.STRING, "kind", "basis");
     copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");
@@ -147,6 +152,30 @@ public final class ResultFlattener {
     boolean cumulates = ResultSchedule.of(job, query).windows().kind() == WindowSpec.Kind.CUMULATE;
     sharesStartsBeforeMs = cumulates ? Long.MAX_VALUE : otherWindowsUntilMs;
     schema = withSchema ? Optional.of(schema()) : Optional.empty();
+  }
+
+  /** Takes the bounds from the windows, given by their starts, that an earlier release misread. */
+  ResultFlattener disbelieving(LongPredicate windows) {
+    isMisread = windows;
+    return this;
+  }
+
+  private JsonNode disbelieved(JsonNode record) {
+    String misread = ShortfallCause.MISREAD.code();
+    if (!record.path("reasons").isArray() || reasons(record).asText().contains(misread)) {
+      return record;
+    }
+    ObjectNode copy = record.deepCopy();
+    ((ArrayNode) copy.put("degraded", true).get("reasons")).add(misread);
+    if (copy.has("basis")) {
+      copy.put("basis", "extrapolated");
+    }
+    for (JsonNode each : copy.path(copy.has("measures") ? "measures" : "unlisted")) {
+      if (each instanceof ObjectNode bound) {
+        bound.put("low", least).putNull("high");
+      }
+    }
+    return copy;
   }
 
   boolean hasJsonRows() {
@@ -214,6 +243,7 @@ public final class ResultFlattener {
     if (record.path("group").valueStream().anyMatch(JsonNode::isDouble)) {
       record = withExactDecimals(result.text());
     }
+    record = isMisread.test(result.windowStart()) ? disbelieved(record) : record;
     // A group's values can be long and hold any character, and a database's keys cannot.
     Object group =
         result.isRow()

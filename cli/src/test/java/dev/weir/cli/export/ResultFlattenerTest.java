@@ -80,6 +80,15 @@ class ResultFlattenerTest {
   }
 
   @Test
+  void aMisreadWindowKeepsOnlyItsEstimates() {
+    rows.disbelieving(windowMs -> windowMs == 10_000);
+
+    assertThat(value(rows, ROW.replace("4,\"high\":null", "5.5,\"high\":5.5")).toString())
+        .contains("\"spend\":5.5", "\"spend_high\":null", "missing_input,misread");
+    assertThat(value(rows, WINDOW).toString()).contains("\"spend_high\":null", "\"misread\"");
+  }
+
+  @Test
   void aLateMarkIsARowOfItsOwn() {
     String mark =
         new String(new LateMark("pacing", 10_000, 20_000, 1).toBytes(), StandardCharsets.UTF_8);

@@ -337,6 +337,17 @@ public record Job(
             && query.where().fields().allMatch(field -> field == Sources.FIELD));
   }
 
+  /** A lower bound on all of a query's columns, whatever its events. */
+  public double leastOf(Query query) {
+    boolean mayBeNegative =
+        query.composition().isPresent()
+            || query.measures().stream()
+                .flatMap(Measure::aggregates)
+                .anyMatch(
+                    each -> each.field() != Aggregate.COUNT && fields.get(each.field()).min() < 0);
+    return mayBeNegative ? -Double.MAX_VALUE : 0;
+  }
+
   /** Whether a measure sums a field that may be negative. A denominator never does. */
   public boolean isSigned(Measure measure) {
     int field = measure.numerator().field();

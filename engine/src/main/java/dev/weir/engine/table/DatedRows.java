@@ -8,9 +8,11 @@ import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -60,8 +62,14 @@ final class DatedRows {
    *
    * @param joinedMs when a job first joined a topic of this name, which may have been an earlier
    *     one
+   * @param firstCopy how far that job's first copy reached, if that is still known
    */
-  static TableRows read(TableTopic topic, FollowedTable table, long joinedMs, long nowMs) {
+  static TableRows read(
+      TableTopic topic,
+      FollowedTable table,
+      long joinedMs,
+      Optional<TableStep.SourceReach> firstCopy,
+      long nowMs) {
     var dated = new DatedRows(table);
     try (var scan = new TopicScan(topic, dated.parser)) {
       dated.takeAll(scan, nowMs);
@@ -70,7 +78,9 @@ final class DatedRows {
           scan.isTrimmed() || dated.lostUntilMs == 0
               ? dated.lostUntilMs
               : Math.min(dated.lostUntilMs, nowMs - topic.tombstoneLifeMs());
-      dated.stateDoubts(untracedUntilMs, scan.isTrimmed(), joinedMs);
+      dated.stateBeginning(
+          joinedMs, firstCopy.filter(its -> its.topicId().equals(scan.ends().topicId())));
+      dated.stateDoubts(untracedUntilMs, scan.isTrimmed());
     }
     return dated.rows;
   }
@@ -123,11 +133,14 @@ final class DatedRows {
     firstMs = Math.min(firstMs, timeMs);
   }
 
-  private void stateDoubts(long untracedUntilMs, boolean isTrimmed, long joinedMs) {
+  private void stateBeginning(long joinedMs, Optional<TableStep.SourceReach> firstCopy) {
     if (parser.rowsHaveKeys()) {
       rows.apply(List.of(new RowChange(parser.namelessKey(), null, 0))); // It is junk, and no row.
     }
-    if (joinedMs < firstMs) {
+    if (firstCopy.filter(its -> its.offsetsCopied() == 0).isPresent()) {
+      return; // The job saw this very topic empty.
+    }
+    if (joinedMs < firstMs && firstCopy.isEmpty()) {
       state(
           parser.lostOfAnyJoinKey(),
           0,
@@ -137,6 +150,9 @@ final class DatedRows {
     } else { // As in a job, the only rows that a table has had hold before it was filled too.
       rows.allVersions().toList().forEach(row -> state(row, 0, firstMs));
     }
+  }
+
+  private void stateDoubts(long untracedUntilMs, boolean isTrimmed) {
     boolean isByKey = parser.keysNameRows();
     for (Doubt doubt : doubts) {
       RowChange row = doubt.row;

@@ -118,7 +118,9 @@ final class ForgottenRows {
       vanished.keySet().removeAll(haveOldRecords);
       // Each offset whose record is gone may have been a tombstone.
       if (scan.isTrimmed() && vanished.size() > unseen) {
-        revived.putAll(vanished);
+        for (var row : vanished.entrySet()) {
+          revived.put(row.getKey(), unseen == 0 ? row.getValue() : parser.lost(row.getValue(), 0));
+        }
       }
     }
     return List.copyOf(revived.values());

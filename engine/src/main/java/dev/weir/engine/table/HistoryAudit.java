@@ -1,6 +1,7 @@
 package dev.weir.engine.table;
 
 import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.job.Job;
 import dev.weir.engine.JobHistory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.table.FollowedTable;
@@ -45,13 +46,17 @@ public final class HistoryAudit implements AutoCloseable {
   /** The panes that start in [fromMs, toMs). */
   public record Span(long fromMs, long toMs) {}
 
-  /** When a history has wrong rows, and the {@link SuspectRows} of those times. */
-  record Findings(List<Span> spans, TableRows suspects) {}
+  /**
+   * When a history has wrong rows, the {@link SuspectRows} of those times, and its {@link
+   * RowRepairs}.
+   */
+  record Findings(List<Span> spans, TableRows suspects, List<RowChange> repairs) {}
 
   private final Supplier<TableTopic> topics;
   private final Function<SourceReach, Stream<ForgottenRows>> forerunners;
   private final LongUnaryOperator nextPaneMs;
   private final SuspectRows suspects;
+  private final RowRepairs repairs = new RowRepairs();
   private final TableHistory history;
   private final RowParser parser;
   private final long nowMs;
@@ -95,7 +100,27 @@ public final class HistoryAudit implements AutoCloseable {
 
   /** It finds nothing in records that it cannot read. */
   static Findings of(KafkaSettings kafka, JobHistory job, FollowedTable table, long roomBytes) {
-    var nothing = new Findings(List.of(), new TableRows(table));
+    LongUnaryOperator nextPaneMs =
+        timeMs -> {
+          Job then = job.outline(job.at(timeMs));
+          return then.windowOf(timeMs) + then.windowLengthMs();
+        };
+    return of(kafka, table, Inheritance.forerunnersOf(table, job), nextPaneMs, roomBytes);
+  }
+
+  /** Its {@link RowRepairs} alone. */
+  static List<RowChange> repairsOf(
+      KafkaSettings kafka, FollowedTable table, List<FollowedTable> earlier, long roomBytes) {
+    return of(kafka, table, earlier, any -> Long.MAX_VALUE, roomBytes).repairs();
+  }
+
+  private static Findings of(
+      KafkaSettings kafka,
+      FollowedTable table,
+      List<FollowedTable> earlier,
+      LongUnaryOperator nextPaneMs,
+      long roomBytes) {
+    var nothing = new Findings(List.of(), new TableRows(table), List.of());
     try (var steps = new HistoryTopic(kafka, table, PATIENCE)) {
       if (!steps.exists()) {
         return nothing;
@@ -104,12 +129,8 @@ public final class HistoryAudit implements AutoCloseable {
       try (var audit =
           new HistoryAudit(
               () -> KafkaTableTopic.of(kafka, table),
-              reach ->
-                  Inheritance.forerunnersOf(table, job).stream()
-                      .map(other -> ForgottenRows.read(kafka, other, reach)),
-              timeMs ->
-                  job.outline(job.at(timeMs)).windowOf(timeMs)
-                      + job.outline(job.at(timeMs)).windowLengthMs(),
+              reach -> earlier.stream().map(other -> ForgottenRows.read(kafka, other, reach)),
+              nextPaneMs,
               table,
               start,
               System.currentTimeMillis())) {
@@ -153,18 +174,23 @@ public final class HistoryAudit implements AutoCloseable {
             || scan.ends().isBefore(step.source().offsets());
     wasOfAnotherTopic |= isOfAnotherTopic;
     changed.keySet().forEach(suspects::replace);
+    changed.keySet().forEach(repairs::remove);
     if (!isOfAnotherTopic) {
       Set<ByteBuffer> unexplained = new HashSet<>(changed.keySet());
-      compareWithRecords(step.source().offsets(), unexplained, fromMs);
+      long records = compareWithRecords(step.source().offsets(), unexplained, fromMs);
       deleted.retainAll(unexplained);
       step.changes().stream()
           .filter(change -> change.cells() != null)
           .forEach(change -> deleted.remove(ByteBuffer.wrap(change.recordKey())));
       // They deleted the rows whose records had expired. A tombstone would have taken an offset.
       boolean dropsRows =
-          deleted.size() > step.source().offsetsCopied() - before.offsetsCopied()
+          deleted.size() > step.source().offsetsCopied() - before.offsetsCopied() - records
               && !wasOfAnotherTopic;
       if (dropsRows && scan.isTrimmed()) {
+        deleted.stream()
+            .map(key -> new RowChange(bytesOf(key), changed.get(key), 0))
+            .filter(row -> met.find(row.recordKey()) == GroupDictionary.ABSENT)
+            .forEach(row -> repairs.add(row, /* belongs= */ true));
         wrongFromMs = Math.min(wrongFromMs, fromMs);
       }
       isOutageInDoubt |= dropsRows;
@@ -180,15 +206,20 @@ public final class HistoryAudit implements AutoCloseable {
     noteOutage(before, step, fromMs);
     noteStalePanes(changed, fromMs);
     if (step.source().freshMs() > before.freshMs()) {
+      repairs.noteFresh();
       suspects.endReplaced(
           Math.max(Math.max(fromMs, step.source().freshMs()), history.rows().lastChangeMs()));
     }
   }
 
   private byte[] rowOf(ByteBuffer key) {
+    return history.rows().rowOf(bytesOf(key));
+  }
+
+  private static byte[] bytesOf(ByteBuffer key) {
     byte[] bytes = new byte[key.remaining()];
     key.duplicate().get(bytes);
-    return history.rows().rowOf(bytes);
+    return bytes;
   }
 
   private void noteWrong(ByteBuffer key, byte[] row, long fromMs) {
@@ -204,9 +235,14 @@ public final class HistoryAudit implements AutoCloseable {
   }
 
   private Stream<RowChange> forgottenRows() {
-    return forerunners
-        .apply(history.source())
-        .flatMap(earlier -> earlier.in(history, parser, topic).stream());
+    List<RowChange> rows =
+        forerunners
+            .apply(history.source())
+            .flatMap(earlier -> earlier.in(history, parser, topic).stream())
+            .toList();
+    repairs.noteFresh();
+    rows.forEach(row -> repairs.add(row, history.rows().rowOf(row.recordKey()) == null));
+    return rows.stream();
   }
 
   /** They could settle so far ahead that a change missed the second of some shorter panes. */
@@ -236,12 +272,16 @@ public final class HistoryAudit implements AutoCloseable {
     return row != null && !parser.isLost(row) && history.rows().findableKeyOf(row).isPresent();
   }
 
-  /** Reads on to some offsets, and takes the keys that it meets out of a set. */
-  private void compareWithRecords(List<Long> offsets, Set<ByteBuffer> unexplained, long fromMs) {
+  /**
+   * Reads on to some offsets, and takes the keys that it meets out of a set. It counts their
+   * records.
+   */
+  private long compareWithRecords(List<Long> offsets, Set<ByteBuffer> unexplained, long fromMs) {
     TableRows rows = history.rows();
     Map<ByteBuffer, byte[]> misread = new HashMap<>(); // With their right readings.
     Map<ByteBuffer, ByteBuffer> displacedByJoinKey = new HashMap<>();
     boolean hasLost = false;
+    long records = 0;
     for (var found = scan.next(offsets); found.isPresent(); found = scan.next(offsets)) {
       ConsumerRecord<byte[], byte[]> record = found.get();
       hasLost =
@@ -253,6 +293,8 @@ public final class HistoryAudit implements AutoCloseable {
       met.add(reading.recordKey());
       unexplained.remove(key);
       suspects.replace(key);
+      repairs.remove(key);
+      records++;
       misread.remove(key);
       if (!isKnown(row) || record.value() == null || parser.wasUnreadable()) {
         continue;
@@ -277,6 +319,10 @@ public final class HistoryAudit implements AutoCloseable {
     misread.forEach((key, reading) -> noteUnchecked(key, reading, fromMs));
     Stream.concat(misread.keySet().stream(), displacedByJoinKey.values().stream())
         .forEach(key -> noteUnchecked(key, rowOf(key), fromMs));
+    if (hasLost) {
+      repairs.noteLoss();
+    }
+    return records;
   }
 
   /** They could state a displaced row again after its rival, in a new chapter. */
@@ -345,7 +391,10 @@ public final class HistoryAudit implements AutoCloseable {
         suspects.addEveryRow(wrong);
       }
     }
-    return new Findings(spans.stream().distinct().toList(), suspects.rows());
+    return new Findings(
+        spans.stream().distinct().toList(),
+        suspects.rows(),
+        hasEveryStep ? repairs.of(history.rows(), parser) : List.of());
   }
 
   @Override

@@ -73,6 +73,22 @@ final class HistoryTopic implements AutoCloseable {
         (Chapter later) -> later.isWhole() ? chapterBefore(later).orElse(null) : null);
   }
 
+  /** How far the table's very first copy reached, unless that is gone. */
+  Optional<TableStep.SourceReach> firstCopy() {
+    AtomicReference<TableStep> last = new AtomicReference<>();
+    if (exists()) {
+      read(
+          start(),
+          end(),
+          (record, step) ->
+              last.compareAndSet(null, step.completesFromMs() == TableStep.NEVER ? null : step),
+          () -> last.get() != null);
+    }
+    return Optional.ofNullable(last.get())
+        .filter(step -> step.completesFromMs() == Long.MIN_VALUE)
+        .map(TableStep::source);
+  }
+
   /** Empty if there was none, or it has expired. */
   Optional<Chapter> chapterBefore(Chapter later) {
     return chapterNamedAt(later.offset())

@@ -9,6 +9,8 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
     final Map<Integer, FollowedTable> joined = new HashMap<>();
 
     private final Map<TableRows, Converted> converted = new WeakHashMap<>();
+    private FollowedTable firstJoined;
     private long firstJoinedMs = Long.MAX_VALUE;
     private volatile long unsettledFromMs = Long.MAX_VALUE;
     private volatile TableRows dated;
@@ -44,6 +47,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
         Job job = history.orElseThrow().outline(version);
         for (FollowedTable its : FollowedTable.of(job)) {
           if (its.topic().equals(table.topic())) {
+            firstJoined = firstJoined == null ? its : firstJoined;
             // A job begins at some time within its first window.
             firstJoinedMs = Math.min(firstJoinedMs, version.firstWindowMs() + job.windowLengthMs());
           }
@@ -111,10 +115,22 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
       }
     }
 
+    private Optional<TableStep.SourceReach> firstCopy() {
+      if (firstJoined == null) {
+        return Optional.empty();
+      }
+      try (var steps = new HistoryTopic(kafka, firstJoined, Duration.ofSeconds(30))) {
+        return steps.firstCopy();
+      } catch (AuthorizationException hidden) {
+        return Optional.empty();
+      }
+    }
+
     synchronized TableRows dated() {
       if (dated == null) {
         try (var topic = KafkaTableTopic.of(kafka, table)) {
-          dated = DatedRows.read(topic, table, firstJoinedMs, System.currentTimeMillis());
+          dated =
+              DatedRows.read(topic, table, firstJoinedMs, firstCopy(), System.currentTimeMillis());
         } catch (UnknownTopicOrPartitionException e) {
           throw new SetupException(TableSnapshot.lacksTopic(table), e);
         }

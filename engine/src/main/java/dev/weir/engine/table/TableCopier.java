@@ -10,15 +10,18 @@ import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -123,6 +126,11 @@ final class TableCopier implements AutoCloseable {
 
   private BooleanSupplier mayHaveOlderNodes = () -> false;
 
+  /** Null unless it is yet to be asked. */
+  private Supplier<List<RowChange>> audit;
+
+  private final Queue<RowChange> repairs = new ArrayDeque<>();
+
   // The batch in hand.
   private ChangeBatch batch;
   private long earliestMs;
@@ -204,6 +212,11 @@ final class TableCopier implements AutoCloseable {
     mayHaveOlderNodes = condition;
   }
 
+  /** Has it begin with some {@link RowRepairs}. */
+  void repairFirst(Supplier<List<RowChange>> found) {
+    audit = found;
+  }
+
   private List<Long> copied() {
     return LongStream.of(offsets).boxed().toList();
   }
@@ -237,7 +250,15 @@ final class TableCopier implements AutoCloseable {
     this.earliestMs = earliestMs;
     this.latestMs = latestMs;
     try {
-      if (inheritance != null) {
+      if (audit != null) {
+        repairs.addAll(audit.get());
+        audit = null;
+      } else if (!repairs.isEmpty()) {
+        while (!repairs.isEmpty() && batch.hasRoom()) {
+          RowChange row = repairs.remove();
+          batch.add(new RowChange(row.recordKey(), row.cells(), earliestMs));
+        }
+      } else if (inheritance != null) {
         inheritance = inheritance.state(parser, batch) ? null : inheritance;
       } else if (stopsDating && undatedUntilMs < earliestMs) {
         doubtEveryRow();

@@ -244,6 +244,11 @@ final class TableKeeper implements WorkerThread.Task {
             inheritance,
             ms -> schedule.get().earliestLike(ms),
             nowMs);
+    if (history.chapter().isWhole() && history.source().rereads()) {
+      copier.repairFirst(
+          () ->
+              HistoryAudit.repairsOf(host.kafka, table, forerunners, host.spareBytes.getAsLong()));
+    }
     copier.speakToOlderNodesWhile(
         () -> host.mayHaveOlderNodes.getAsBoolean() && host.spareBytes.getAsLong() > 2 * bytes);
     return copier;

@@ -5,7 +5,9 @@ import static dev.weir.engine.table.TableSimulation.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,7 @@ class DatedRowsTest {
 
   private final TableSimulation site = new TableSimulation(StepComposer.Sizes.USUAL);
   private final long startMs = site.nowMs;
+  private Optional<TableStep.SourceReach> firstCopy = Optional.empty();
   private long joinedMs = Long.MAX_VALUE;
 
   @Test
@@ -76,6 +79,17 @@ class DatedRowsTest {
     assertThat(owners("a", 50, 100)).containsExactly(UNKNOWN, "zeta");
   }
 
+  @Test
+  void unlessThatJobSawTheSameTopicEmpty() {
+    joinedMs = startMs;
+    site.settle();
+    firstCopy = Optional.of(site.history.source());
+    put(100, "a", "zeta");
+
+    assertThat(owners("a", 50, 100)).containsExactly(NO_ROW, "zeta");
+    assertThat(owners("b", 110)).containsExactly(NO_ROW);
+  }
+
   private void put(int second, String id, String owner) {
     site.nowMs = startMs + 1000L * second;
     if (owner == null) {
@@ -86,7 +100,7 @@ class DatedRowsTest {
   }
 
   private List<String> owners(String id, int... seconds) {
-    TableRows rows = DatedRows.read(site.topic, site.table, joinedMs, site.nowMs);
+    TableRows rows = DatedRows.read(site.topic, site.table, joinedMs, firstCopy, site.nowMs);
     return IntStream.of(seconds)
         .mapToObj(second -> site.ownerIn(rows, id, startMs + 1000L * second))
         .toList();

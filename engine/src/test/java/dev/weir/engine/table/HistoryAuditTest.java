@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryAuditTest {
@@ -70,6 +71,24 @@ class HistoryAuditTest {
     site.writeAsOlderBuild(List.of(new RowChange("a".getBytes(UTF_8), null, site.nowMs)));
 
     assertWrongFrom(site.history.settledMs() + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, acme, no row", "true, unknown, unknown"})
+  void aDroppedRowComesBackUnlessALaterRecordMayHaveDeletedIt(
+      boolean isTrimmedAgain, String ofA, String ofB) {
+    site.put("a", "a", "acme");
+    site.put("b", "b", "bolt");
+    site.topic.trim(site.settle());
+    site.writeAsOlderBuild(
+        Stream.of("a", "b")
+            .map(key -> new RowChange(key.getBytes(UTF_8), null, site.nowMs))
+            .toList());
+    site.delete("b");
+    site.writeAsOlderBuild(List.of());
+    site.topic.trim(isTrimmedAgain ? site.nowMs + 1 : 0);
+
+    assertThat(site.ownersOf("a", "b")).containsExactly(ofA, ofB);
   }
 
   @Test
@@ -136,6 +155,8 @@ class HistoryAuditTest {
 
     assertThat(site.auditAsOlderBuilds()).hasSize(inherits ? 0 : 1);
     assertThat(suspectsAt(paneMs)).isEqualTo(inherits ? List.of() : List.of("a", "b"));
+    site.writeAsOlderBuild(List.of());
+    assertThat(site.ownersOf("a", "b")).containsExactly(TableSimulation.NO_ROW, "bolt");
   }
 
   @Test

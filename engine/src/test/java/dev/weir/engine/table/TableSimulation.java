@@ -187,6 +187,9 @@ final class TableSimulation {
       var copier =
           new TableCopier(
               topic, table, history.source(), inheritance, schedule::earliestLike, nowMs);
+      if (history.chapter().isWhole() && history.source().rereads()) {
+        copier.repairFirst(() -> auditAsOlderBuilds(PANE_MS).repairs());
+      }
       copier.speakToOlderNodesWhile(() -> mayHaveOlderNodes);
       composer =
           new StepComposer(history, copier, sizes, () -> false, () -> roomBytes - history.bytes());

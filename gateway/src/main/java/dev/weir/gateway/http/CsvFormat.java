@@ -98,7 +98,12 @@ public final class CsvFormat {
             (out, index) -> {
               int row = picked[index];
               StringJoiner line = csv.start(window.startMs(), window.endMs(), rows.group(row));
-              csv.finish(line, m -> rows.bound(row, m), rows.reasons(row), late, result.basis(row));
+              csv.finish(
+                  line,
+                  m -> window.bound(result, row, m),
+                  window.reasons(result, row),
+                  late,
+                  window.basis(result, row));
               if (selective) {
                 line.add(Boolean.toString(rows.isUncertain(row)));
               }

@@ -54,12 +54,12 @@ final class JsonFormat {
             int row = picked[index];
             out.writeStartObject();
             group(out, selection.fields(), rows.group(row));
-            measures(out, names, measure -> rows.bound(row, measure));
+            measures(out, names, measure -> window.bound(result, row, measure));
             if (rows.isUncertain(row)) {
               out.writeBooleanField("uncertain", true);
             }
-            out.writeStringField("basis", name(result.basis(row)));
-            marks(out, rows.reasons(row), late);
+            out.writeStringField("basis", name(window.basis(result, row)));
+            marks(out, window.reasons(result, row), late);
             out.writeEndObject();
           });
     }

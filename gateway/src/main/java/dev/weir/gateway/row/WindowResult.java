@@ -2,18 +2,23 @@ package dev.weir.gateway.row;
 
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.recount.ShortfallCause;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * A query's final result for a window: that of every shard, in shard order.
  *
  * @param committedMs when the last shard was committed, by the log's clock
  * @param breakdown whether the query was one when this was published
+ * @param misreadLow the lower bound of every value, if it is {@linkplain #asMisread misread}
  */
 public record WindowResult(
     Query query,
@@ -21,7 +26,8 @@ public record WindowResult(
     long committedMs,
     boolean late,
     List<String> reasons,
-    boolean breakdown) {
+    boolean breakdown,
+    OptionalDouble misreadLow) {
 
   public static WindowResult of(
       Query query, ResultSchedule schedule, boolean breakdown, List<ShardResult> shards) {
@@ -33,12 +39,44 @@ public record WindowResult(
       late |= result.late(schedule);
       reasons.addAll(result.summary().reasons());
     }
-    return new WindowResult(query, shards, committedMs, late, List.copyOf(reasons), breakdown);
+    return new WindowResult(
+        query, shards, committedMs, late, List.copyOf(reasons), breakdown, OptionalDouble.empty());
   }
 
   /** A recount comes after any deadline, so it is late only if the result was. */
   public WindowResult inPlaceOf(WindowResult result) {
-    return new WindowResult(query, shards, committedMs, result.late, reasons, breakdown);
+    return new WindowResult(
+        query, shards, committedMs, result.late, reasons, breakdown, misreadLow);
+  }
+
+  /** The same, of a query that an earlier release may have misread. Only its estimates are left. */
+  public WindowResult asMisread(double low) {
+    return new WindowResult(
+        query, shards, committedMs, late, withMisread(reasons), breakdown, OptionalDouble.of(low));
+  }
+
+  private static List<String> withMisread(List<String> reasons) {
+    return Stream.concat(reasons.stream(), Stream.of(ShortfallCause.MISREAD.code()))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public ServedBound bound(ShardResult result, int row, int measure) {
+    ServedBound stated = result.rows().bound(row, measure);
+    return misreadLow.isPresent()
+        ? new ServedBound(stated.estimate(), misreadLow.getAsDouble(), Double.POSITIVE_INFINITY)
+        : stated;
+  }
+
+  public List<String> reasons(ShardResult result, int row) {
+    return misreadLow.isPresent()
+        ? withMisread(result.rows().reasons(row))
+        : result.rows().reasons(row);
+  }
+
+  public Basis basis(ShardResult result, int row) {
+    return misreadLow.isPresent() ? Basis.EXTRAPOLATED : result.basis(row);
   }
 
   public long startMs() {
@@ -59,7 +97,7 @@ public record WindowResult(
 
   /** The most that a group without a row can have, whichever shard it belongs to. */
   public double unlisted(String measure) {
-    double most = 0;
+    double most = misreadLow.isPresent() ? Double.POSITIVE_INFINITY : 0;
     for (ShardResult result : shards) {
       most = Math.max(most, result.summary().eachUnlisted(measure));
     }

@@ -192,7 +192,9 @@ final class QueryAcrossVersions {
 
   List<WindowResult> windows(long fromMs, long toMs) {
     return parts(fromMs, toMs).stream()
-        .flatMap(part -> part.history.windows(part.fromMs, part.toMs).stream())
+        .flatMap(
+            part ->
+                part.history.windows(part.fromMs, part.toMs).stream().map(part.history::asBelieved))
         .toList();
   }
 
@@ -211,7 +213,7 @@ final class QueryAcrossVersions {
       Iterator<ShardResult> found = rows.at(history, best).iterator();
       for (WindowResult window : windows) {
         List<ShardResult> shards = window.shards().stream().map(any -> found.next()).toList();
-        recounted.add(history.rules().windowOf(shards).inPlaceOf(window));
+        recounted.add(history.asBelieved(history.rules().windowOf(shards).inPlaceOf(window)));
       }
     }
     return recounted;

@@ -5,6 +5,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.MisreadMark;
 import dev.weir.gateway.row.ResultLocation;
 import dev.weir.gateway.row.ResultsCursor;
@@ -137,6 +138,15 @@ final class QueryResultHistory {
                                 && fromMs < Math.min(toMs, firstWindowMs)))
                         && mark.query().equals(query.name())
                         && mark.standsIn(fromMs, toMs, marks.get()));
+  }
+
+  /** One of its windows, without the bounds of a misread one that does not say so itself. */
+  WindowResult asBelieved(WindowResult window) {
+    long positionMs = window.endMs() - schedule.slideMs();
+    return isMisreadIn(positionMs, positionMs + 1)
+            && !window.reasons().contains(ShortfallCause.MISREAD.code())
+        ? window.asMisread(job.leastOf(query))
+        : window;
   }
 
   QueryMeaning meaning() {

@@ -80,6 +80,11 @@ final class ConfluentFormatReader implements RecordReader {
     return chosen.declares(path);
   }
 
+  @Override
+  public boolean lacksNull(List<String> path) {
+    return chosen.lacksNull(path);
+  }
+
   /** Most events begin as the last one did. */
   private RecordReader readerOf(byte[] buffer, int start, int length) {
     long head = SwarBytes.load(buffer, start);

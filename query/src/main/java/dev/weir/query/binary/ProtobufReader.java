@@ -97,6 +97,16 @@ final class ProtobufReader implements RecordReader {
     return exampleAt(type, path, !top.isStrict()) != null;
   }
 
+  @Override
+  public boolean lacksNull(List<String> path) {
+    FieldDescriptor field = type.findFieldByName(path.get(0));
+    for (String name : path.subList(1, path.size())) {
+      boolean isMessage = field != null && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
+      field = isMessage ? field.getMessageType().findFieldByName(name) : null;
+    }
+    return field != null && !field.hasPresence() && !field.isRepeated();
+  }
+
   /** Null unless a wanted member is of a type that no file at hand defines. */
   private static String visit(Members message, FieldPathNode parent, Object[] into) {
     for (var wanted : parent.inner.entrySet()) {

@@ -28,6 +28,14 @@ public interface RecordReader {
     return read(buffer, start, length, into.objects);
   }
 
+  /**
+   * Whether the last event's schema has no null for a member, so that one with no value was left
+   * out.
+   */
+  default boolean lacksNull(List<String> path) {
+    return false;
+  }
+
   /** Whether the schema of the last event has a member, even if that event leaves it null. */
   default boolean declares(List<String> path) {
     return false;

@@ -45,7 +45,10 @@ final class RowValueReader {
   private final FollowedTable table;
   private final List<Field> columns;
 
-  /** The columns, then the same in a Debezium delete, and then the signs of a deletion. */
+  /**
+   * The columns, then the same in a Debezium delete, the signs of a deletion, and what holds each
+   * column.
+   */
   private final List<Field> members = new ArrayList<>();
 
   /** Null for JSON. */
@@ -62,11 +65,16 @@ final class RowValueReader {
     members.addAll(columns);
     columns.forEach(column -> members.add(inBefore(column)));
     SIGNS.forEach(name -> members.add(Field.text(name)));
+    columns.forEach(column -> members.add(column.at(holderOf(column.path()))));
     found = new Object[members.size()];
     binary =
         table.encoding().kind() == Encoding.Kind.JSON
             ? null
             : RecordReaderFactory.of(table.encoding(), members, columns.size());
+  }
+
+  private static List<String> holderOf(List<String> path) {
+    return path.subList(0, Math.max(1, path.size() - 1));
   }
 
   private static Field inBefore(Field column) {
@@ -93,7 +101,10 @@ final class RowValueReader {
 
   /** Whether the last value, or its schema, has no such member. One that is null is there. */
   boolean lacks(int column) {
-    return member(column) == null && !hasPath.test(columns.get(column).path());
+    List<String> path = columns.get(column).path();
+    boolean isInNull = path.size() > 1 && found[found.length - columns.size() + column] == null;
+    return member(column) == null
+        && (!hasPath.test(path) || (binary != null && !isInNull && binary.lacksNull(path)));
   }
 
   private String readBinary(byte[] value) {

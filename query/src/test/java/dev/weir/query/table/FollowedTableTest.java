@@ -230,6 +230,24 @@ class FollowedTableTest {
   }
 
   @Test
+  void aPlainProtobufStringThatIsLeftOutIsTakenFromTheKeyUnlessItsMessageIsNull() {
+    String columns = PROTO_COLUMNS.replace("optional string id", "string id");
+    put(
+        parserOf(JOB, protobuf("message C { " + columns + " }")),
+        bytes("7"),
+        new byte[] {0x12, 1, 'z'},
+        0);
+    RowParser nested =
+        parserOf(
+            IN_AFTER, protobuf("message C { message V { %s } V after = 2; }".formatted(columns)));
+    put(nested, bytes("8"), new byte[] {0x12, 3, 0x12, 1, 'y'}, 0);
+
+    assertThat(List.of(ownerOf("7", 0), ownerOf("8", 0))).containsExactly("z", "y");
+    assertThat(rows.findableKeyOf(nested.parse(bytes("9"), new byte[0], 0, any -> null).cells()))
+        .isEmpty();
+  }
+
+  @Test
   void anAvroValueMaySayThatItsRowIsDeleted() {
     RowParser avro = parserOf(JOB, avro(AVRO_COLUMNS + ",{'name':'__deleted','type':'string'}"));
     put(avro, bytes("k"), bytes("\2\0027\6ann\2\12false"), 0);
