@@ -23,7 +23,28 @@ final class Re2CaseFix {
       Pattern.compile(
           "(?s)\\\\Q.*?(?:\\\\E|\\z)|\\\\.|\\[\\^?+]?+(?:\\[:\\^?\\w+:]|\\\\.|[^]])*+]|(\\|)");
 
+  static {
+    closeOrbitsOfNewLetters();
+  }
+
   private Re2CaseFix() {}
+
+  /**
+   * RE2/J goes round a letter's cases until it is back at the first. Nine old Cyrillic forms are
+   * newer than its table, and lead to letters that never lead back. So each is its own only case.
+   */
+  private static void closeOrbitsOfNewLetters() {
+    try {
+      var table = Class.forName("com.google.re2j.UnicodeTables").getDeclaredField("CASE_ORBIT");
+      table.setAccessible(true);
+      char[] nextCase = (char[]) table.get(null);
+      for (char letter = 0x1C80; letter <= 0x1C88; letter++) {
+        nextCase[letter] = letter;
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This is not the version of RE2/J that Weir was built with", e);
+    }
+  }
 
   /** Throws RE2/J's own exception if the pattern is not in RE2's syntax. */
   static com.google.re2j.Pattern compile(String regex) {

@@ -189,6 +189,15 @@ class BoundedRegexTest {
     assertThat(Re2CaseFix.compile(regex).pattern()).isEqualTo(regex);
   }
 
+  /** The limit only ends a test that would otherwise never end. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aClassThatIgnoresCaseMayHoldAnyLetter() {
+    BoundedRegex regex = new BoundedRegex("(?i)[a-z\\x{a1}-\\x{10ffff}]+");
+
+    assertThat(regex.extract("1Bü\u1C80.", 0)).isEqualTo("Bü\u1C80");
+  }
+
   @Test
   void nestedLoopsDoNotMultiplyAPatternsSize() {
     BoundedRegex regex = new BoundedRegex("(?:a".repeat(40) + ")+".repeat(40));
