@@ -1,4 +1,4 @@
-# A composed window's percentile of a decimal missed by its last digit
+# A composed window's percentile of a decimal missed by its last digit (J-21)
 
 **Found by** [a trial of sketches](trial-of-sketches-and-reader.md) (J-21).
 

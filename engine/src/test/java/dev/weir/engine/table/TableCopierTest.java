@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableCopierTest {
 
@@ -293,6 +294,14 @@ class TableCopierTest {
 
     assertThat(seen.subList(0, 300)).containsOnly(UNKNOWN);
     assertThat(seen).endsWith("o299");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TABLES-28, changes out of order are dated only if they fit the heap",
+      withExceptions = AssertionError.class)
+  void changesThatNeitherFitNorComeInOrderAreStillDated() {
+    assertThat(ownersInBusyOutage(100_000)).doesNotContain(UNKNOWN);
   }
 
   private List<String> ownersInBusyOutage(long skewMs) {
