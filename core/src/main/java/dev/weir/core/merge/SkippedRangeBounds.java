@@ -36,7 +36,7 @@ final class SkippedRangeBounds {
    * The bound on an average allows for unseen events that exceed the mean by this many times the
    * mean.
    */
-  static final double LEAST_EXCESS = 2;
+  private static final double LEAST_EXCESS = 2;
 
   /**
    * Outlying blocks are known to be rare once the groups, times the windows in which their blocks

@@ -80,8 +80,8 @@ final class UnmetBatches {
   }
 
   /**
-   * With no whole window to compare with, lets such batches be all one group's, and free or dear.
-   * That is only until enough groups' blocks have been compared, as it is for sums.
+   * With no whole window to compare with, lets such batches be all one group's, and free or doubly
+   * dear. That is only until enough groups' blocks have been compared, as it is for sums.
    */
   void allowInAverages(int windowsSkipped) {
     if (sums.groups(output).size() * (1.0 + windowsSkipped)
@@ -94,7 +94,7 @@ final class UnmetBatches {
         double arm = share * (double) sums.unopened().events() * sum.eventWorth();
         int slot = GroupHistory.ofAverage(average.measure());
         allow(group, GroupHistory.dipsOf(slot), arm, sum);
-        allow(group, GroupHistory.risesOf(slot), SkippedRangeBounds.LEAST_EXCESS * arm, sum);
+        allow(group, GroupHistory.risesOf(slot), arm, sum);
       }
     }
   }
