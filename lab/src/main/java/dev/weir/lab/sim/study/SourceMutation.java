@@ -68,8 +68,8 @@ enum SourceMutation {
       SourceMutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   TAILS_IGNORED(
       "merge/SkippedRangeBounds",
-      "Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group))",
-      "reaches[source].ofBlock(group)",
+      "Math.max(ofBlock, reaches[source].ofLargeEvent(group))",
+      "ofBlock",
       "tails --traffic heavy.few.alike.spread --read 5 --runs 10"),
   OUTLIERS_FORGOTTEN(
       "merge/PhantomReachEstimator",
