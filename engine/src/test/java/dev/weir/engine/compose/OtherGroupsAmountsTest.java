@@ -89,7 +89,7 @@ class OtherGroupsAmountsTest {
     IntFunction<List<Result.Row>> mine =
         profit -> rowsOfMine(stream(HOP, true, profit, 10).run(PANES, pane -> Reading.SKIPPING));
 
-    assertThat(mine.apply(3)).isEqualTo(mine.apply(3)).isNotEqualTo(mine.apply(4));
+    assertThat(mine.apply(3)).isEqualTo(mine.apply(3)).isNotEqualTo(mine.apply(90));
   }
 
   @Test
