@@ -15,6 +15,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputSettingsWatcherTest {
   private static final String TOPIC = "events";
@@ -46,13 +47,27 @@ class InputSettingsWatcherTest {
   /** A limit: Kafka answers just as if the setting had never changed. */
   @Test
   void compactionThatCameAndWentBetweenTwoLooksLeavesNoTrace() {
+    compactBetweenTwoLooks();
+
+    assertThat(watcher.mayTrustUnseen(WINDOW_MS)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-33 compaction between two looks at the settings goes unseen",
+      withExceptions = AssertionError.class)
+  void aWindowThatWasCompactedBetweenTwoLooksIsNotTrusted() {
+    compactBetweenTwoLooks();
+
+    assertThat(watcher.mayTrustUnseen(WINDOW_MS)).isFalse();
+  }
+
+  private void compactBetweenTwoLooks() {
     watcher.look();
     policy = "compact";
     nowMs += 2000;
     policy = "delete";
     watcher.look();
-
-    assertThat(watcher.mayTrustUnseen(WINDOW_MS)).isTrue();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows in which three large shops come among thousands of small ones. */
 class ManyGroupsTest {
@@ -76,6 +77,18 @@ class ManyGroupsTest {
         .filteredOn(row -> LARGE.contains(row.group().get(0)))
         .hasSize(9)
         .allMatch(row -> row.reasons().isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-65 one evicted group is allowed what all of them had together",
+      withExceptions = AssertionError.class)
+  void aGroupWithoutARowIsAllowedFarLessThanThousandsOfEvictedOnes() {
+    List<Result> results =
+        pipeline(COMPILED, 60).window(sales(20_000, Form.KEYED), () -> Budget.EXACT);
+
+    assertThat(results.get(0).answers().get(0).unlisted().values())
+        .anyMatch(most -> most.each() < most.together());
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traffic whose skipped ranges hide something that a group's own sample does not show. */
 class SkippedRangeCoverageTest {
@@ -364,6 +365,16 @@ class SkippedRangeCoverageTest {
 
     assertThat(narrow.share()).as("no narrow bound can cover them").isLessThan(STATED);
     assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-1 flagged rows can miss a burst's first dear strays",
+      withExceptions = AssertionError.class)
+  void rowsHoldThoughABurstBringsTheFirstDearStrays() {
+    run(new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1), SPEND, rareDearStrays(0));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
   }
 
   @Test
