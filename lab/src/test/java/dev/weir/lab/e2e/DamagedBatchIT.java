@@ -17,8 +17,10 @@ import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.engine.InputNumbering;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.result.LateMark;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -39,6 +41,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of the job topic and of the results are damaged on some of three replicas, or on all. */
 class DamagedBatchIT {
@@ -115,6 +118,35 @@ class DamagedBatchIT {
       producer.send(JOB.toRecord(JOB.job())).get();
 
       damage(kafka, TOPICS.job(), "job_file", 0);
+
+      assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-45, damage stops every start if two sources have gained partitions",
+      withExceptions = AssertionError.class)
+  void aLaterCopyOfTheirNumbersSaysWhichSourceGrewFirst() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder).start();
+        Admin admin = kafka.settings().admin();
+        var producer = kafka.settings().producer(Map.of())) {
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic(TOPICS.job(), 1, (short) 1),
+                  new NewTopic("a", 2, (short) 1),
+                  new NewTopic("b", 2, (short) 1)))
+          .all()
+          .get();
+      var first = InputPartitions.of("a").covering(Map.of("a", 1, "b", 1));
+      var grown = first.covering(Map.of("b", 2)).covering(Map.of("a", 2));
+      producer.send(JOB.withInputs(first).toRecord(JOB.job())).get();
+      producer.send(InputNumbering.record(TOPICS, grown)).get();
+      producer.send(InputNumbering.record(TOPICS, grown)).get();
+
+      damageBatches(logOf(kafka, 0, TOPICS.job()), batch -> batch.baseOffset() == 1);
 
       assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
           .doesNotThrowAnyException();
