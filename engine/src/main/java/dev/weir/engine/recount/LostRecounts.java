@@ -83,7 +83,7 @@ public final class LostRecounts {
                       boolean isEstimate = hasEstimates.getAndSet(false);
                       history.versions().stream()
                           .filter(version -> version.jobVersion() == JobVersionHeader.of(record))
-                          .filter(version -> isLost(window, history.outline(version), isEstimate))
+                          .filter(version -> isLost(window, version, isEstimate))
                           .forEach(version -> lost.add(new Lost(window, version)));
                     },
                     () ->
@@ -146,7 +146,8 @@ public final class LostRecounts {
     return List.of(window.startMs(), window.endMs());
   }
 
-  private boolean isLost(ShardWindowRecord result, Job job, boolean hasEstimates) {
+  private boolean isLost(ShardWindowRecord result, JobManifest version, boolean hasEstimates) {
+    Job job = history.outline(version);
     if (!result.query().equals(query)
         || !result.fits(job, damaged.partition())
         || job.recounts() == Job.Recounts.OFF) {
@@ -160,9 +161,11 @@ public final class LostRecounts {
     boolean isWanted =
         RecountBacklog.isWanted(
             new PublishedWindowSummary(result, job).need(hasEstimates), job.recounts());
+    long lastMs = history.endMs(version); // A removed query's open windows are all published then.
     return !whole.containsKey(spanOf(result))
         && own.composition()
-            .map(how -> isWanted && how.closeMs(result.endMs()) <= composedUntilMs)
+            .map(
+                how -> isWanted && Math.min(how.closeMs(result.endMs()), lastMs) <= composedUntilMs)
             .orElseGet(
                 () ->
                     isShort
