@@ -224,7 +224,7 @@ public final class Composer {
     return ofRecounts
         && hasRecounts()
         && query.closeMs(nextPaneMs) > nextPaneMs
-        && (demand.wants(nextPaneMs, true) || LeadOut.isDeferredBy(versions.at(nextPaneMs)));
+        && demand.wants(nextPaneMs, true);
   }
 
   /**

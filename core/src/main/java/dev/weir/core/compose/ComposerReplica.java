@@ -88,9 +88,6 @@ public final class ComposerReplica {
   private Optional<LeadIn> leadIn = Optional.empty();
   private Optional<PendingLeadOuts> leadOuts = Optional.empty();
 
-  /** Those that are due with a later pane. No snapshot holds them. */
-  private final List<LeadOut> deferred = new ArrayList<>();
-
   /** The windows that closed with the last pane. It takes no other until they are published. */
   private List<ComposedWindow> inHand = List.of();
 
@@ -260,14 +257,12 @@ public final class ComposerReplica {
 
   private void begin(Composer restored, List<Long> offsets) {
     composer = restored;
-    deferred.clear();
     assembler = new PaneAssembler(setup, offsets);
   }
 
   private boolean canBeSaved() {
     return composer.canBeSaved()
         && leadOuts.isEmpty()
-        && deferred.isEmpty()
         && leadIn.filter(begun -> begun.query().hasOverdueWindows()).isEmpty();
   }
 
@@ -319,7 +314,6 @@ public final class ComposerReplica {
     assembler.follow(composer, log);
     Optional<List<PaneResult>> next = assembler.next(log);
     if (next.isEmpty()) {
-      deferred.stream().filter(each -> !each.isDone()).forEach(each -> each.advance(log));
       return false;
     }
     if (leadIn.isEmpty() && wantsRecountsOfNextPane()) {
@@ -355,11 +349,7 @@ public final class ComposerReplica {
     try {
       inHand = adding.add(panes, withRows, this::isWanted);
       composer = adding;
-      deferred.addAll(adding.takeLeadOuts());
-      deferred.removeIf(each -> each.isDueBy(publishedToMs, setup.versions()));
-      List<LeadOut> ending =
-          deferred.stream().filter(each -> each.isDueBy(inHandClosedMs, setup.versions())).toList();
-      deferred.removeAll(ending);
+      List<LeadOut> ending = adding.takeLeadOuts();
       if (!ending.isEmpty()) {
         leadOuts = Optional.of(new PendingLeadOuts(inHand, ending));
         inHand = List.of();

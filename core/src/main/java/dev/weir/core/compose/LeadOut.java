@@ -1,9 +1,7 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Job;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The panes from after a query in event time was removed that its last windows draw on. No reader
@@ -41,32 +39,6 @@ public final class LeadOut {
   /** When the last window takes no more events. */
   long closeMs() {
     return query.closeMs(lastEndMs);
-  }
-
-  /** Whether the version after its own has panes with which its windows can be published. */
-  static boolean isDeferredBy(JobVersions.Version next) {
-    Job job = next.compiled().job();
-    return job.composes() && job.rules().defersLeadOuts();
-  }
-
-  /**
-   * Whether its windows are published with a pane that ends by a time. They go with the first to
-   * end once they have closed, or with the job's last pane if that is sooner. So they hold up no
-   * other query, and a ledger's one time still says whether they are out.
-   */
-  boolean isDueBy(long timeMs, JobVersions versions) {
-    JobVersions.Version next = versions.at(lastEndMs);
-    while (isDeferredBy(next) && next.endMs() <= timeMs) {
-      next = versions.at(next.endMs());
-    }
-    return timeMs >= (isDeferredBy(next) ? closeMs() : next.firstMs());
-  }
-
-  /** Reads one more pane, unless it is too soon. */
-  boolean advance(ComposerLog log) {
-    Optional<List<PaneResult>> panes = log.recount(version, query(), nextPaneMs);
-    panes.ifPresent(this::add);
-    return panes.isPresent();
   }
 
   public boolean isDone() {

@@ -1,11 +1,12 @@
 package dev.weir.core.compose;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The windows that closed with a pane, while they wait for those of the {@link LeadOut}s that are
- * due with it. A ledger has one time for them all, so they are published together.
+ * The windows that closed with a version's last pane, while they wait for those of its {@link
+ * LeadOut}s. A ledger has one time for them all, so they are published together.
  */
 record PendingLeadOuts(List<ComposedWindow> closed, List<LeadOut> leadOuts) {
 
@@ -14,16 +15,15 @@ record PendingLeadOuts(List<ComposedWindow> closed, List<LeadOut> leadOuts) {
 
   /** Reads one more pane, unless it is too soon. */
   boolean advance(ComposerLog log, JobVersions versions) {
-    if (isDone()) {
-      return true;
-    }
     LeadOut next = leadOuts.stream().filter(each -> !each.isDone()).findFirst().orElseThrow();
     long nowMs = log.nowMs();
     if (next.closeMs() - nowMs > PATIENCE_MS && versions.at(nowMs).compiled().job().composes()) {
       next.giveUp();
       return true;
     }
-    return next.advance(log);
+    Optional<List<PaneResult>> panes = log.recount(next.version(), next.query(), next.nextPaneMs());
+    panes.ifPresent(next::add);
+    return panes.isPresent();
   }
 
   boolean isDone() {

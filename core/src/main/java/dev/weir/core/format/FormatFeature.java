@@ -50,9 +50,6 @@ public enum FormatFeature {
   /** One row of a table's history can make all others unknown. */
   LOSS_OF_EVERY_ROW(5),
 
-  /** A removed query's last windows may be recounted with a later pane than the query's last. */
-  DEFERRED_LEAD_OUTS(5),
-
   /** Partials and results count tombstones, and say which groups had unused events. */
   UNUSED_BY_GROUP(5),
 

@@ -50,9 +50,4 @@ public enum JobFileRules {
   public boolean countsUnusedByGroup() {
     return compareTo(ofFormat(FormatFeature.UNUSED_BY_GROUP.firstFormat())) >= 0;
   }
-
-  /** See {@link FormatFeature#DEFERRED_LEAD_OUTS}. */
-  public boolean defersLeadOuts() {
-    return compareTo(ofFormat(FormatFeature.DEFERRED_LEAD_OUTS.firstFormat())) >= 0;
-  }
 }
