@@ -10,8 +10,8 @@ taken for exact and never recounted. Only the upper ceiling was looked at, too, 
 
 **Fix.** Without ceilings, the window's flags decide. That needs no new format, so it holds for stored results too.
 
-Rollups that an older gateway saved still count such windows as exact. They were first thought to hold no trace of it, so a bill read the input while
-that lasted, and was short afterwards. But a rollup keeps its windows' reasons, and those now send the bill to the input.
+Rollups that an older gateway saved still count such windows as exact. They were first thought to hold no trace of it, so a bill reads the input while
+that lasts, and was short afterwards. But a rollup keeps its windows' reasons, and with those it is no longer billed.
 
 **Cost.** Such windows are now recounted. A bill over such an older rollup is refused once the input has expired.
 

@@ -5,6 +5,7 @@ import dev.weir.cli.bill.BillCsv;
 import dev.weir.cli.bill.MisreadVersions;
 import dev.weir.cli.bill.UnconfirmedSchemaCheck;
 import dev.weir.core.format.FormatFeature;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
@@ -103,7 +104,7 @@ final class BillOptions {
     boolean isFromResults = totals.stream().anyMatch(ExactTotals::isFromResults);
     if (isFromResults
         && (shortfalls.needsInput(tolerance, accepted)
-            || (lacksGroups && shortfalls.restsOnCounts(accepted)))) {
+            || (lacksGroups && (shortfalls.restsOnCounts(accepted) || hasOnlyExtremes(bill))))) {
       totals = readIfWhole(settings, bill).orElse(totals);
     }
     if (!accepted.contains(ShortfallCause.INVALID_INPUT)
@@ -126,6 +127,13 @@ final class BillOptions {
     }
     noteLeftOut(bill.leftOut());
     return Weir.exitCodeOfAnswer(BillCsv.print(bill, totals, System.out));
+  }
+
+  /** Gateways before format 5 saved such a query's windows as exact even if they lacked groups. */
+  private static boolean hasOnlyExtremes(Bill bill) {
+    return bill.sums().orElseThrow().measures().stream()
+        .flatMap(Measure::aggregates)
+        .noneMatch(each -> each.isSum() || each.isSketch());
   }
 
   private static List<ExactTotals> readInstead(KafkaSettings settings, Bill bill, String why) {
