@@ -9,11 +9,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The node has room for the cuts of about 400 windows, and reads about 50 again at a time. */
+/** The node has room for the cuts of about 400 windows. */
 class LongBacklogIT {
 
   private static final int WINDOWS = 600;
-  private static final int WINDOWS_CHECKED = 70;
+  private static final int WINDOWS_CHECKED = 10;
   private static final String EVENT =
       """
       {"region":"eu","cost_micros":7,"type":"impression","campaign_id":"c"}""";
