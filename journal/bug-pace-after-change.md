@@ -44,6 +44,9 @@ asks for the day's total. Its windows must follow on from each other, its bounds
 unless the query has just begun and the total says both `clipped_by_change` and `uncounted_windows`. The suite runs 200 sequences. Panes are exact, with one
 shard and one group. At first the test excused every uncounted window, which hid [a bug](bug-pace-beside-a-change.md).
 
-**In event time.** There a window's `events` are those that arrived during it, so the table's last row had no `pace`. But a range's own events arrive only during it,
-or within `earliness` before or `lateness` after. Those two stretches are now taken to be no busier than the range's busiest window, rounded up as before. That is an
-assumption, like the others in `pace`, and `high` stays null. The tests are `PaceTest.aNewMeasureInEventTimeHasAFinitePace` and `RandomChangesTotalsTest`, which no longer excuses a null.
+**Still open.** In event time a window's `events` are those that arrived during it, and its own may have arrived in windows that are not yet
+published. So in the table's last row nothing that a gateway holds limits the sum, and `pace` is null. So it is over sums that an older
+build saved, which have no counts. `PaceTest.aNewMeasureInEventTimeHasAFinitePace` is expected to fail.
+
+**Tried, and undone.** Taking the `earliness` before a range and the `lateness` after it to be no busier than the range gave a finite `pace`. An independent trial then
+uploaded 30,000 events just after a window's end, and got 11,000 for a true 30,439. A null is safer. A fix needs the real counts of the windows beside the range.

@@ -114,7 +114,7 @@ class RandomChangesTotalsTest {
       assertThat(spent)
           .as(label)
           .isBetween(bound.get("low").asDouble(), orNoLimit(bound.get("high")));
-      assertThat(pace.getValue().isNumber()).as(label).isTrue();
+      assertThat(pace.getValue().isNumber() || last.query().isInEventTime()).as(label).isTrue();
       // A query that has just begun has no window whose count could stand for what its first lack.
       if (totals.get("uncounted_windows").asInt() == 0
           || !totals.get("clipped_by_change").asBoolean()) {

@@ -138,12 +138,6 @@ public record ComposedQuery(
     return endMs + eventTime.map(EventTime::latenessMs).orElse(0L);
   }
 
-  /** How many slides it takes to cover the time outside a window in which its events can arrive. */
-  public long windowsOfSlack() {
-    long slackMs = eventTime.map(time -> time.earlinessMs() + time.latenessMs()).orElse(0L);
-    return (slackMs + windows.sliceMs() - 1) / windows.sliceMs();
-  }
-
   /** The earliest time, by the log's clock, at which an event of a window can arrive. */
   public long openMs(long endMs) {
     return windows.startOf(endMs) - eventTime.map(EventTime::earlinessMs).orElse(0L);

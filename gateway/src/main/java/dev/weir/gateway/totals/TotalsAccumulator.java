@@ -5,7 +5,6 @@ import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.SumOverGroups;
-import dev.weir.core.job.ComposedQuery;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.RowSelection;
@@ -395,12 +394,10 @@ public final class TotalsAccumulator {
     return unboundedSlots.get(slot) ? mostEvents() : events.missingWithoutPrecedent();
   }
 
-  /**
-   * In event time a window's count is of those that came during it. The range's own can also come
-   * just before it and just after, and those times are taken to be no busier than the range.
-   */
+  /** In event time a window's count is of those that came during it, and not of its own. */
   private double mostEvents() {
-    long beside = rules.query().composition().map(ComposedQuery::windowsOfSlack).orElse(0L);
-    return (double) (counts.all() + beside) * events.mostInAWindow();
+    return rules.query().isInEventTime()
+        ? Double.POSITIVE_INFINITY
+        : counts.all() * events.mostInAWindow();
   }
 }
