@@ -7,6 +7,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sketch.SkippedRuns;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -200,12 +201,13 @@ public record OutlierMemory(
 
   private Map<Integer, Float> residualsAfter(CompiledJob compiled, WindowSums sums) {
     Map<Integer, Float> next = new LinkedHashMap<>(residuals);
+    List<Integer> firstToGo = new ArrayList<>();
     for (int query = 0; query < compiled.outputs().size(); query++) {
       for (GroupSums group : sums.groups(compiled.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
           learn(next, LargestEventsReport.key(query, source, group), group.extrapolation(source));
         }
-        Swings.learn(query, group, sums, next);
+        Swings.learn(query, group, sums, next, firstToGo);
       }
     }
     // These come last, so that no number of groups can crowd them out.
@@ -213,6 +215,7 @@ public record OutlierMemory(
       learnShared(
           next, query, shared(compiled.outputs().get(query), sums), sums.samples().exposure());
     }
+    firstToGo.stream().limit(Math.max(0, next.size() - MOST_OUTLIERS)).forEach(next::remove);
     for (Iterator<Integer> oldest = next.keySet().iterator(); next.size() > MOST_OUTLIERS; ) {
       oldest.next();
       oldest.remove();

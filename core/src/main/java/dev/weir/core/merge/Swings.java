@@ -1,6 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.estimate.SkippedSumEstimate;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,8 +38,17 @@ final class Swings {
     return group.events(source) >= LEAST_SHARE_IF_LARGE * (double) sums.counts().eventsRead();
   }
 
-  /** Adds a group's window to the {@link OutlierMemory#residuals}. */
-  static void learn(int query, GroupSums group, WindowSums sums, Map<Integer, Float> residuals) {
+  /**
+   * Adds a group's window to the {@link OutlierMemory#residuals}.
+   *
+   * @param firstToGo gets the keys that must give way if there are too many: all but sums' dips
+   */
+  static void learn(
+      int query,
+      GroupSums group,
+      WindowSums sums,
+      Map<Integer, Float> residuals,
+      List<Integer> firstToGo) {
     visit(
         group,
         sums,
@@ -48,6 +58,9 @@ final class Swings {
           double faded = old == null ? 0 : old * OutlierMemory.keptOfAnOutlier(sum.exposure());
           if (Math.max(faded, seen) > sum.eventWorth()) {
             residuals.put(key, (float) Math.max(faded, seen));
+            if (slot < GroupHistory.dipsOf(0) || slot >= GroupHistory.dipsOf(group.sources())) {
+              firstToGo.add(key);
+            }
           }
         });
   }

@@ -67,6 +67,14 @@ class LumpsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: SAMPLING-10 an average learns nothing from other groups' batches",
+      withExceptions = AssertionError.class)
+  void averagesAllowForBatchesLikeThoseOfOtherGroups() {
+    passes("--averages --traffic free-batches-in-turn --runs 9 --windows 5 --spans 1 --read 10");
+  }
+
+  @Test
   void theFirstWindowThatSkipsAllowsForBatchesThatAreOnlySomewhatDearer() {
     passes(FIRST_WINDOWS + "--averages --traffic dearer-batches|each-groups-dearer-batch");
   }

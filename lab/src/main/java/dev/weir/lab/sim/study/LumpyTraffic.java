@@ -110,6 +110,10 @@ record LumpyTraffic(
               r -> event(r.nextInt(8), 0, 2000 + r.nextInt(200)),
               r -> IntStream.range(0, 8).mapToObj(n -> events(200, r, same -> event(n, 0, 8000)))),
           new LumpyTraffic(
+              "free-batches-in-turn",
+              r -> event(r.nextInt(40), 0, price(r)),
+              r -> r.ints(12, 0, 40).mapToObj(n -> events(200, r, same -> event(n, 0, 0)))),
+          new LumpyTraffic(
               "dearer-batches",
               r -> event(0, 0, 2000 + r.nextInt(200)),
               r -> lumps(2, 100, r, same -> event(0, 0, 6000))),
