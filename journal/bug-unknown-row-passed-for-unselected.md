@@ -1,4 +1,4 @@
-# Events whose row was unknown were left out of exact bills (TOLERANCE-5)
+# Events whose row was unknown were left out of exact bills (TOLERANCE-6)
 
 Found by running the cases of an independent trial of tables again. The tolerance by query had caused it, so no release has it.
 

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -35,10 +34,6 @@ public record TopicSpec(
   public static final Duration RESULTS_RETENTION = Duration.ofDays(7);
 
   public static final Duration ROLLUPS_RETENTION = Duration.ofDays(400);
-
-  /** A topic that somebody else made may lack only these, once nodes have repaired it. */
-  private static final Set<String> SET_ONLY_AT_CREATION =
-      Set.of("segment.ms", "unclean.leader.election.enable");
 
   /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
   public TopicSpec {
@@ -203,14 +198,19 @@ public record TopicSpec(
 
   /**
    * Whether a topic's own settings show that it was created from this. Two may differ, for an
-   * operator's change or an older build.
+   * operator's change or an older build. But it must have some {@code segment.ms}, which no repair
+   * sets.
    */
   public boolean wasUsedFor(Config topic) {
     Map<String, String> lacking = settings();
     topic.entries().stream()
         .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
         .forEach(entry -> lacking.remove(entry.name(), entry.value()));
-    return lacking.size() <= 2 && !lacking.keySet().equals(SET_ONLY_AT_CREATION);
+    ConfigEntry segment = topic.get("segment.ms");
+    return lacking.size() <= 2
+        && (!lacking.containsKey("segment.ms")
+            || (segment != null
+                && segment.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG));
   }
 
   /** The required settings that a topic lacks, given the value that it has for each name. */

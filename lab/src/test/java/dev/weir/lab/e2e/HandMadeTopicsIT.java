@@ -98,7 +98,9 @@ class HandMadeTopicsIT {
 
   @Test
   void aBrokersDefaultRetentionDoesNotEndTheTotalsButAnOperatorsChoiceStays() throws Exception {
-    create(topics.rollups(), Map.of("cleanup.policy", "delete"));
+    create(
+        topics.rollups(),
+        Map.of("cleanup.policy", "delete", "unclean.leader.election.enable", "false"));
     create(topics.quarterHours(), Map.of("retention.ms", "86400000"));
 
     startJob();
