@@ -168,6 +168,7 @@ For what is true now, read [the docs](../docs/internals/architecture.md).
 - [A Flink baseline that is fair to Flink](flink-baseline.md)
 - [The Yahoo job and an access log, measured](other-jobs-measured.md)
 - [Regular expressions, lookups and times in text](other-jobs-faster.md)
+- [What the fixes since 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [The benchmarks of 0.2.0](release-benchmarks.md)
 - [Earlier benchmark runs](earlier-benchmarks.md)
 
