@@ -40,7 +40,7 @@ class LumpsIT {
 
   @Test
   void theFirstWindowThatSkipsAllowsForLumpsOfOrdinaryEvents() {
-    passes("--windows 1 --runs 100 --spans 1 --traffic new-groups.*|one-bursty.*|a-batch-over.*");
+    passes(FIRST_WINDOWS + "--traffic ordinary.*|new-groups.*|one-bursty.*|a-batch-over-a-trickle");
   }
 
   @Test
@@ -104,7 +104,7 @@ class LumpsIT {
 
   @Test
   void groupsOfTheTailAllowForLumps() {
-    passes("--room 1024 --traffic long-tail.* --runs 3 --windows 20");
+    passes("--room 1024 --traffic long-tail.* --runs 3 --windows 40");
   }
 
   @Test
