@@ -206,6 +206,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
 - [One batch of long names cost a window its recount (STRESS-8)](bug-batch-of-long-names.md)
 - [SAMPLING-3: percentiles missed when slow requests came in one batch](bug-batch-of-slow-requests.md)
+- [SAMPLING-8 and 9: bounds missed until a sample had met a batch, and averages always](bug-batches-not-yet-met.md)
 - [SAMPLING-8: `low` was above the truth when cheap events came in batches](bug-batches-of-free-events.md)
 - [A window whose input was deleted had a high of 31 for 100 events (CUT-2)](bug-believed-cut-over-deletion.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
@@ -239,9 +240,12 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A table's date 20270108 was a time in 1970 (VALUES-21)](bug-csv-date-without-dashes.md)
 - [A CSV's `12.000` was 12, and `46085.5` a time in 1970 (VALUES-10)](bug-csv-points-and-days.md)
 - [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
+- [A node that had not heard of shorter windows cut by the old ones](bug-cut-by-an-old-schedule.md)
 - [RECORD-5: a node cut by its own fast clock](bug-cuts-by-own-clock.md)
 - [FAILOVER-1, 2, 3 and 7, RECORD-1, 2 and 9: cuts believed one broker](bug-cuts-in-a-split.md)
 - [By arrival, windows whose cuts and input were both lost were recounted as exact zeros](bug-cuts-remade-in-deleted-input.md)
+- [A job by arrival made no cuts over a slow link (QUORUM-8)](bug-cutters-on-slow-links.md)
+- [One damaged batch of the job topic or the cuts stopped every start (J-45)](bug-damaged-job-or-cuts.md)
 - [`TIMESTAMPDIFF` from a `DATE` gave 91 billion days, and a `TIME` hid its milliseconds](bug-dates-among-times.md)
 - [The days before the first rollup were never saved (ROLLUPS-4)](bug-days-before-the-first-rollup.md)
 - [A changer that died held all results up (KNOWN-28)](bug-dead-changer.md)
@@ -254,11 +258,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`weir doctor` asked for the example's topic](bug-doctor-asked-for-the-example.md)
 - [`weir doctor` passed a compacted input (OPERATOR-14)](bug-doctor-compacted.md)
 - [Dropping a join while its table was unreadable left that time without recounts (TABLES-9)](bug-dropped-join-unsettled.md)
+- [A row that 0.2.0 had dropped stayed dropped after the upgrade (STORED-7)](bug-dropped-row-stays-dropped.md)
 - [A quarter whose sums were dropped was never saved (ROLLUPS-3, STRESS-3)](bug-dropped-sums-never-saved.md)
 - [`--start earliest` began at the third event](bug-earliest-began-late.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
 - [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
+- [The dashboard gave empty text the figure of null (DASHBOARD-20)](bug-empty-group-on-the-dashboard.md)
 - [An empty search by time was taken for an empty log](bug-empty-search.md)
 - [An empty `StringValue` was null (VALUES-15)](bug-empty-string-wrapper.md)
 - [One request for the end of time exhausted a gateway's heap (GATEWAY-19)](bug-end-of-time.md)
@@ -281,6 +287,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A row that a second correction dropped stayed in the table (EXPORT-1)](bug-export-dropped-row.md)
 - [A new export without `--query` took over another query's](bug-export-fences-another.md)
 - [One long name stopped `weir export` for good](bug-export-long-emoji.md)
+- [An export left out damaged recounts, corrections and late marks (J-16)](bug-export-of-damaged-recounts.md)
 - [An export left out results that were damaged on every replica (J-16)](bug-export-of-damaged-results.md)
 - [An export gave a window as whole when retention had taken most of its rows](bug-export-trimmed-window.md)
 - [A split stopped an export for over a minute](bug-export-waits-in-a-split.md)
@@ -288,10 +295,12 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A badly written time made every event invalid](bug-failing-constant.md)
 - [By arrival, far from the brokers, no window was ever cut again](bug-far-cuts.md)
 - [One branch's field voided another source's events (VALUES-8, TABLES-19)](bug-field-of-another-branch.md)
+- [A filter on another source's key field kept invalid events out of every count (SOURCES-2)](bug-filter-past-a-key.md)
 - [A topic's first abort was counted as events if it was all skipped (KNOWN-22)](bug-first-abort.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
 - [A node went by its own clock if no broker stamped in 3 s](bug-first-clock-reading.md)
 - [KNOWN-9: dear events of a kind never seen can all be skipped](bug-first-dear-events.md)
+- [One saved quarter let a whole backlog expire (RETENTION-2)](bug-first-rollup-hid-a-backlog.md)
 - [SAMPLING-6: the first window that skipped missed a lump that every window had](bug-first-window-that-skips.md)
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
@@ -311,7 +320,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
 - [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
 - [One gzip batch of 160 kB ended a node](bug-gzip-members.md)
+- [Rollups expired after a week in a topic that was made by hand (RETENTION-1)](bug-hand-made-topics-expired.md)
 - [Two nodes could disagree on when a partition is handed over](bug-handover-race.md)
+- [A misread row that no event joined took the bounds from right totals (STORED-6)](bug-harmless-misread-row.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](bug-heap-budget.md)
 - [A gateway compared each held result with every other (J-42)](bug-held-results-in-pairs.md)
 - [Helpers that got faster were taken for dead (LENDING-1)](bug-helpers-taken-for-dead.md)
@@ -322,6 +333,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Chance failures whose causes were only inferred (J-80 to J-83)](bug-inferred-chance-failures.md)
 - [Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal](bug-integer-overflow.md)
 - [In event time, totals overlooked invalid events beside a range](bug-invalid-beside-a-window.md)
+- [Another program's lines passed for Weir's records (OPERATOR-20)](bug-invoices-passed-for-claims.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
 - [A job wrote into a topic that it read (OPERATOR-4)](bug-job-wrote-into-its-input.md)
@@ -333,6 +345,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
 - [A bill and a total disagreed on a source's late event that adds 0 (J-14)](bug-late-event-that-adds-nothing.md)
 - [A changed query's first recount counted late events again (CHANGE-3 and CHANGE-4)](bug-late-events-counted-twice.md)
+- [A refused bill was given once its late events had expired](bug-late-events-expire-unread.md)
 - [A bill missed late events that no reader had seen](bug-late-events-unread.md)
 - [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
@@ -345,6 +358,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`weir recount` said that a whole source had lost input (OPERATOR-11)](bug-light-source-recount.md)
 - [SAMPLING-1: a sampled `weir query` left out a light topic](bug-light-topic-left-out.md)
 - [Two things about the input that Weir cannot know in time](bug-limits-of-watching.md)
+- [A long backlog by arrival had no upper bounds (KNOWN-27)](bug-long-backlog.md)
 - [One long event could end a node (QUERY-22)](bug-long-event-ends-node.md)
 - [A long hopping window held only a few hundred groups (COMPOSE-13)](bug-long-hop.md)
 - [Very long names ended every gateway (STRESS-4)](bug-long-names-ended-gateways.md)
@@ -362,6 +376,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
 - [Rollups that Kafka lost were not made again](bug-lost-rollups-not-made-again.md)
 - [One source's loss stopped every composed query's recount (J-60)](bug-lost-source-stops-composed.md)
+- [BOUNDS-20: the few rows that just meet the target miss more often](bug-lucky-rows.md)
 - [A majority of brokers that was cut off from the controllers was believed (QUORUM-4)](bug-majority-cut-off.md)
 - [Another source or query changed a query's meaning (VALUES-7, TABLES-12)](bug-meaning-by-source.md)
 - [Totals and bills ran across a change of a join, a zone, a unit or a null_if (MEANING-1)](bug-meaning-of-readings.md)
@@ -369,6 +384,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The dashboard said more than the API did](bug-misleading-dashboard.md)
 - [A window that spanned an upgrade kept misread panes, and was exact (STORED-3)](bug-misread-panes.md)
 - [Totals and bills believed results whose SQL had been misread (STORED-1, STORED-2)](bug-misread-results.md)
+- [Misread windows were still exact in hops, histories and exports (STORED-8)](bug-misread-windows-served.md)
 - [`weir status` said nothing of a misspelt zone (J-69)](bug-misspelt-zone.md)
 - [A bill hung for ever after the schema registry moved](bug-moved-registry.md)
 - [A breakdown's total was exact and a third too low (GATEWAY-2)](bug-nameless-parts.md)
@@ -387,24 +403,29 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [An expression that fails was "not null" (VALUES-22)](bug-null-test-of-a-failure.md)
 - [`SQL_TSI_MICROSECOND` dropped the fraction of a second (UNITS-1)](bug-odbc-time-unit.md)
 - [Keys that contradict their values, or are padded](bug-odd-keys.md)
+- [`--start earliest` lost old events beside a composed query (START-2)](bug-old-events-in-the-lead-in.md)
 - [A bill ignored an uncertain cut in an upgraded job](bug-old-format-cut-in-bill.md)
 - [A merger of an older build published into the next job of its namespace](bug-older-merger-outlives-job.md)
 - [A gateway that loaded an older build's sums gave another pace (GATEWAY-23)](bug-older-sums-pace.md)
 - [A follower that had once seen one live broker stayed with it](bug-once-the-only-broker.md)
+- [J-65: one evicted group is allowed what all of them had](bug-one-evicted-group.md)
 - [One source's loss stopped every query's recount (J-60)](bug-one-lost-source.md)
 - [Other windows' events diluted a bill's tolerance (TOLERANCE-4)](bug-other-windows-dilute.md)
 - [Tumbling windows overlapped at a change of their offset (CHANGE-2)](bug-overlap-at-a-change.md)
 - [Blocks overlapped their buffers, against Arrow's format](bug-overlapping-buffers.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [Recounts that were owed were never made once recounts were turned off](bug-owed-recounts.md)
+- [Averages miss when each group flushes on its own timer (SAMPLING-10)](bug-own-flush-timers.md)
 - [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
 - [`pace` was below what was spent, just after a change of a query in event time (GATEWAY-5)](bug-pace-beside-a-change.md)
 - [`pace` missed a lost burst that arrived within a window's lateness](bug-pace-in-a-late-burst.md)
 - [`pace` was too low if the day's first burst was lost (KNOWN-24)](bug-pace-in-a-lost-burst.md)
 - [A breakdown's pace was 0 for a group that had spent (PACE-2)](bug-pace-of-a-breakdown.md)
+- [Shards were raised without their partitions of panes (COMPOSE-22)](bug-panes-of-new-shards.md)
 - [The panes of many shards outgrew the composer (STRESS-2)](bug-panes-outgrow-composer.md)
 - [A partial from before a restore cost a window its bill (RESTORE-1)](bug-partial-outlives-restore.md)
 - [A partition that was added before a new source began cost windows their recounts (TABLES-17)](bug-partition-before-new-source.md)
+- [A pattern that ignored case never finished compiling](bug-pattern-never-compiled.md)
 - [A paused job's last quarter was never saved (ROLLUPS-1)](bug-paused-jobs-last-quarter.md)
 - [A composed window's percentile of a decimal missed by its last digit](bug-percentile-scaled-twice.md)
 - [No rescue plan reached any node while brokers were split](bug-plans-stay-with-deposed-leader.md)
@@ -412,11 +433,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](bug-producer-stays-with-deposed-leader.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](bug-protobuf-editions.md)
+- [A Protobuf table whose id was only in the key no longer joined (TABLES-27)](bug-protobuf-id-in-key.md)
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
 - [`weir query` put events in other windows than the job](bug-query-after-clock-step.md)
 - [weir query --within says "Exact" though its search for late events was cut short (TOLERANCE-3)](bug-query-cuts-late-search.md)
+- [`weir query` took a topic that was made again for an empty one](bug-query-of-a-remade-topic.md)
+- [`weir query` took a stale row of one table if it also joined one of the job's](bug-query-one-time-for-all-tables.md)
 - [weir query overran --within (J-44)](bug-query-overruns.md)
 - [`weir query` joined today's rows to the past (J-11)](bug-query-present-rows.md)
 - [`weir query` was "exact" after part of its search for late events (TOLERANCE-3)](bug-query-search-cut-short.md)
@@ -435,16 +459,20 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A recount can be refused during a split (QUORUM-3)](bug-recount-refused-in-a-split.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
 - [Composed recounts were not written again if the composers' ledger was deleted with them](bug-recounts-and-ledger-deleted.md)
+- [Nodes that always shed finished no recounts (J-62)](bug-recounts-at-the-edge.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
 - [Rollups pointed into a recounts topic that was deleted (ROLLUPS-9)](bug-recounts-topic-made-again.md)
 - [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
 - [A stored file that is now refused went on giving wrong exact results (STORED-2)](bug-refused-stored-file.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
 - [A release lacked the `./weir` that its manual runs](bug-release-lacks-launcher.md)
+- [Removing a query in event time could stop every merger](bug-removed-query-by-other-fields.md)
 - [REGEXP_REPLACE split a character after an empty match (VALUES-20)](bug-replace-splits-emoji.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
+- [COMPOSE-21: replay declined a crowded window whose composer's heap had changed](bug-replay-after-a-change-of-heap.md)
 - [J-63: replay declined the windows that an older build had sampled](bug-replay-after-an-upgrade.md)
 - [Replay held every decision](bug-replay-memory.md)
+- [Replay never ends if the job is changed meanwhile (REPLAY-1)](bug-replay-past-a-seal.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [Replay ended at a window whose rows were gone (TABLES-20)](bug-replay-without-rows.md)
 - [J-10: replicas that were cut off together vouched for each other](bug-replicas-cut-off-together.md)
@@ -455,11 +483,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A displaced row won again in the next chapter (TABLES-15)](bug-restated-row-wins.md)
 - [A resting thread was called stuck after steps of the clock](bug-resting-thread-stuck.md)
 - [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
+- [A node that was away during a restore ran on](bug-restore-missed-while-away.md)
 - [After a restore from a backup, the time since the backup was an exact zero](bug-restore-passes-for-quiet.md)
 - [Cuts restored from an earlier build's decisions got whole windows refused](bug-restored-cuts-of-earlier-build.md)
 - [Results expired unsaved, with no warning (J-59)](bug-results-expired-unannounced.md)
 - [Results expired before they were rolled up (J-59)](bug-results-expired-unsaved.md)
 - [Each closed connection made writers read the results again](bug-results-read-again.md)
+- [Resuming a job lost the total of its last day (ROLLUPS-20)](bug-resumed-day-lost.md)
 - [An id that was reused while the registry was silent left totals wrong for good (J-28)](bug-reused-id-in-an-outage.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
 - [A row that was written again lost to the one that had displaced it (TABLES-14)](bug-rewritten-row-loses.md)
@@ -504,6 +534,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
 - [Timestamps from before a job's first start were believed (J-31)](bug-stamps-before-first-start.md)
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
+- [Three kinds of wrong result of 0.2.0 were still believed (STORED-1)](bug-stored-more-evidence.md)
 - [The fix of SQL's scopes kept some stored jobs from opening (STORED-4)](bug-stored-names-refused.md)
 - [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
 - [Results that had joined a wrong row were still believed (STORED-1)](bug-stored-wrong-rows.md)
@@ -518,6 +549,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)](bug-swamped-admin-client.md)
 - [A large table kept rows that its new topic lacked (TABLES-7)](bug-sweep-across-chapters.md)
 - [A small table outgrew its node while catching up (TABLES-8)](bug-table-catch-up.md)
+- [A bill was refused if a table had been filled after its job began (STORED-9)](bug-table-filled-after-start.md)
 - [One row decided whether a table's keys name its rows](bug-table-key-guess.md)
 - [A row fell back to its record in another partition (TABLES-24, TABLES-26)](bug-table-key-in-two-partitions.md)
 - [Older nodes joined stale rows where a newer one had recorded a loss](bug-table-loss-beside-older-nodes.md)
@@ -557,7 +589,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A value too large for a union's column counted as 0 (UNIONS-1)](bug-union-overflow.md)
 - [WEEK and MILLISECOND were refused over a subquery (UNIONS-5)](bug-unit-over-subquery.md)
 - [Events whose row was unknown counted as having none (J-20)](bug-unknown-row-in-null-group.md)
+- [Events whose row was unknown were left out of exact bills (TOLERANCE-6)](bug-unknown-row-passed-for-unselected.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
+- [All results waited for a new partition's number (TABLES-23)](bug-unnumbered-partition.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
 - [A burst's first window left its tail unread](bug-unread-tail.md)
 - [A recount's partial in another layout ended the node](bug-unreadable-recount-partial.md)
@@ -575,6 +609,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A job with a very long CASE again no longer ran after an upgrade](bug-widening-outgrows-a-method.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
+- [A result that turns late is written twice (J-39, open)](bug-written-twice.md)
 - [`last=yesterday` was always stale (ROLLUPS-10)](bug-yesterday-stale.md)
 - [A young job forgot a doubt whose topic was deleted (DOUBT-1)](bug-young-job-forgets-doubt.md)
 - [Counting stragglers in the next window](stragglers-in-the-next-window.md)
