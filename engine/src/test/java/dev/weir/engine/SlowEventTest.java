@@ -32,11 +32,30 @@ class SlowEventTest {
           sql: SELECT COUNT(*) FROM t WHERE %s GROUP BY TUMBLE(INTERVAL '1' SECOND)
       """;
 
+  private static final String COUNTED_GAP = "a.{20}b.*";
+  private static final String TWO_LETTERS =
+      new Random(1).ints(1 << 18, 'a', 'c').mapToObj(Character::toString).collect(joining());
+
   /** A walk over small events notes progress every 64 KiB. This event is four times as long. */
   @Test
   void matchingALongEventAgainstManyPatternsShowsThatItsThreadIsNotStuck() {
-    Job job = withManyPatterns("app");
-    byte[] value = event("x".repeat(256 << 10));
+    assertThat(progressInDecoding("app", "x".repeat(256 << 10))).isGreaterThanOrEqualTo(15);
+  }
+
+  @Test
+  void soDoesBacktrackingOverOneThatIsTooShortForTheAutomaton() {
+    assertThat(progressInDecoding("app", "x".repeat(60 << 10))).isGreaterThanOrEqualTo(15);
+  }
+
+  @Test
+  void soDoesRe2ThroughoutOneThatBothGiveUpOn() {
+    assertThat(progressInDecoding(COUNTED_GAP, TWO_LETTERS))
+        .isGreaterThanOrEqualTo(15L * TWO_LETTERS.length() / 4096);
+  }
+
+  private static long progressInDecoding(String start, String text) {
+    Job job = withManyPatterns(start);
+    byte[] value = event(text);
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
     var started = new CompletableFuture<WorkerThread>();
     var progressInStep = new CompletableFuture<Long>();
@@ -55,7 +74,7 @@ class SlowEventTest {
 
     try (var worker = new WorkerThread("decode", decode, new CompletableFuture<>())) {
       started.complete(worker);
-      assertThat(progressInStep.join()).isGreaterThanOrEqualTo(15);
+      return progressInStep.join();
     }
   }
 
@@ -75,10 +94,7 @@ class SlowEventTest {
       value = "Known issue: QUERY-22, a counted gap lets a huge event outgrow the automaton",
       withExceptions = AssertionError.class)
   void soDoPatternsThatCountCharacters() {
-    String text =
-        new Random(1).ints(1 << 18, 'a', 'c').mapToObj(Character::toString).collect(joining());
-
-    assertThat(re2ReadingsForFifteen("a.{20}b.*", text)).isLessThan(5);
+    assertThat(re2ReadingsForFifteen(COUNTED_GAP, TWO_LETTERS)).isLessThan(5);
   }
 
   /** The CPU to decode an event, in units of what RE2/J takes for one of the patterns. */
@@ -96,7 +112,7 @@ class SlowEventTest {
     return (double) (decodedNs - beganNs) / (double) (cpu.getCurrentThreadCpuTime() - decodedNs);
   }
 
-  private static Job withManyPatterns(String start) {
+  static Job withManyPatterns(String start) {
     String anyMatches =
         IntStream.range(0, 15)
             .mapToObj(n -> "REGEXP(agent, '%s%d/[0-9]+')".formatted(start, n))
@@ -104,7 +120,7 @@ class SlowEventTest {
     return JobFile.parse(JOB.formatted(anyMatches));
   }
 
-  private static byte[] event(String text) {
+  static byte[] event(String text) {
     return ("{\"agent\":\"" + text + "\"}").getBytes(UTF_8);
   }
 }
