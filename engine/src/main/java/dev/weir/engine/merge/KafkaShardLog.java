@@ -446,8 +446,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             "Too few brokers answer to be sure of the partitions of " + topic);
       }
       TopicLeaders proven = KafkaFutures.await(inputs.get(source));
-      boolean isSame = proven.topicId().equals(InputIds.of(decision.inputId(), source));
-      int partitions = isSame ? proven.partitions() : 0;
+      int partitions = proven.partitionsOf(InputIds.of(decision.inputId(), source));
       if (partitions > context.partitions().countBelow(decision.used().size(), topic)
           && !(partitionCount.lacksNumbers(source) && leavesOpen(decision, source))) {
         partitionCount.of(source).hasAtLeast(InputIds.of(decision.inputId(), source), partitions);

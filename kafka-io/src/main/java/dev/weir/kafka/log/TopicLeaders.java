@@ -59,6 +59,11 @@ public record TopicLeaders(String topic, String topicId, Map<Integer, Term> term
     return terms.size();
   }
 
+  /** 0 unless the topic has this id, since one that was made again says nothing of the old. */
+  public int partitionsOf(String id) {
+    return topicId.equals(id) ? partitions() : 0;
+  }
+
   public Optional<Node> leaderOf(int partition) {
     return Optional.ofNullable(terms.get(partition)).flatMap(Term::leader);
   }
