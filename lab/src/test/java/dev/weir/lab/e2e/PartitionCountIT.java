@@ -44,7 +44,6 @@ class PartitionCountIT {
   }
 
   private static int count(TopicLeadersProbe probe, String id) {
-    var proven = KafkaFutures.await(probe.ask(TOPIC, Site.PATIENCE));
-    return proven.topicId().equals(id) ? proven.partitions() : 0;
+    return KafkaFutures.await(probe.ask(TOPIC, Site.PATIENCE)).partitionsOf(id);
   }
 }
