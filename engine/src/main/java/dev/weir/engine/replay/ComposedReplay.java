@@ -157,9 +157,9 @@ final class ComposedReplay {
     }
   }
 
-  /** Tells of the published windows whose last panes never came. */
-  void finish() {
-    passOver(ledgers.isEmpty() ? 0 : Math.min(ledgers.lastKey(), panesToMs()));
+  /** Tells of the published windows whose last panes, before a time, never came. */
+  void finish(long endMs) {
+    passOver(ledgers.isEmpty() ? 0 : Math.min(ledgers.lastKey(), Math.min(endMs, panesToMs())));
   }
 
   private void passOver(long untilMs) {

@@ -13,6 +13,7 @@ import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.SchemaArchive;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.ShardLedgers;
@@ -84,6 +85,7 @@ public final class Replay implements AutoCloseable {
   private static void runVersions(
       KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Listener listener) {
     ComposedReplay composed = new ComposedReplay(kafka, history, fromMs, toMs, listener);
+    long endMs = JobHistory.OPEN_END;
     for (JobManifest version : history.between(composed.panesFromMs(), composed.panesToMs())) {
       try (Replay replay = new Replay(kafka, history, version, composed)) {
         if (history.job(version).composes()) {
@@ -91,15 +93,15 @@ public final class Replay implements AutoCloseable {
         } else {
           replay.run(fromMs, toMs, listener);
         }
+        endMs = replay.endMs;
       }
     }
-    composed.finish();
+    composed.finish(endMs);
   }
 
   private Replay(
       KafkaSettings kafka, JobHistory history, JobManifest manifest, ComposedReplay composed) {
     this.composed = composed;
-    endMs = history.endMs(manifest);
     this.kafka = kafka;
     this.manifest = manifest;
     this.history = history;
@@ -108,7 +110,26 @@ public final class Replay implements AutoCloseable {
     ledgers =
         // The ledger is read first, so that every window in it already has its decision.
         ShardLedgers.latest(kafka, topics, manifest);
+    endMs = findEndMs(topics);
     decisions = new DecisionsTopicReader(kafka, topics);
+  }
+
+  /**
+   * The job may have been changed since its history was read. A sealed ledger lists every later
+   * window, so only the next version, which is committed with the seal, can say where this ends.
+   */
+  private long findEndMs(TopicNames topics) {
+    boolean isSealed = ledgers.values().stream().anyMatch(PublicationLedger::isSealed);
+    long startNs = System.nanoTime();
+    JobHistory known = history;
+    while (isSealed && known.endMs(manifest) == JobHistory.OPEN_END) {
+      if (System.nanoTime() - startNs > PATIENCE.toNanos()) {
+        return System.currentTimeMillis(); // The job topic has lost that version.
+      }
+      WorkerThread.rest(100);
+      known = JobHistory.read(kafka, topics).orElse(known);
+    }
+    return known.endMs(manifest);
   }
 
   private void run(long askedFromMs, long askedToMs, Listener listener) {

@@ -12,11 +12,15 @@ import dev.weir.core.merge.MergeDecision.Used;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -27,6 +31,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplayIT {
+
+  private static final String HOPPING =
+      """
+      topic: impressions
+      shards: 1
+      fields:
+        shop: {type: text}
+        price: {type: integer, min: 0, max: 1000}
+      queries:
+        plain:
+          deadline: 2s
+          sql: >
+            SELECT shop, COUNT(*) AS n FROM impressions
+            GROUP BY TUMBLE(log_time, INTERVAL '2' SECOND), shop
+        hopping:
+          deadline: 2s
+          sql: >
+            SELECT shop, SUM(price) AS revenue FROM impressions
+            GROUP BY HOP(log_time, INTERVAL '2' SECOND, INTERVAL '4' SECOND), shop
+      """;
 
   @TempDir private Path folder;
 
@@ -61,6 +85,51 @@ class ReplayIT {
       assertThat(windows).anyMatch(ReplayIT::wasSampled);
       assertThat(records(site, site.input() + "_again")).isEqualTo(original);
     }
+  }
+
+  /** The history is from before the change, as that of a command which was already running is. */
+  @Test
+  void aReplayEndsWhereTheJobWasChangedMeanwhile() throws Exception {
+    try (Site site = new Site(folder, "30s", HOPPING)) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode("--exact");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      JobHistory stale = JobHistory.read(site.kafka(), site.topics()).orElseThrow();
+      String changed = site.jobText().replace("COUNT(*)", "SUM(price)");
+      Site.succeed(site.start("apply", "--force", "--job", site.write("changed.yaml", changed)));
+      long changeMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
+      site.awaitWindows(
+          all ->
+              all.stream()
+                  .anyMatch(
+                      each -> each.query().equals("hopping") && each.windowStart() >= changeMs));
+      node.stop(Duration.ofSeconds(30));
+
+      List<String> untilTheChange = replay(site, stale, changeMs + 3_600_000);
+
+      assertThat(untilTheChange).isNotEmpty().allMatch(line -> line.startsWith("{"));
+      assertThat(untilTheChange).last().asString().contains("\"window_end\":" + changeMs);
+      assertThat(replay(site, stale, Long.MAX_VALUE)).isEqualTo(untilTheChange);
+    }
+  }
+
+  /** The records, and the reasons for declining any window. */
+  private static List<String> replay(Site site, JobHistory history, long toMs) {
+    List<String> heard = new ArrayList<>();
+    Replay.Listener listener =
+        new Replay.Listener() {
+          @Override
+          public void replayed(long windowMs, int shard, List<byte[]> records) {
+            records.forEach(record -> heard.add(new String(record, StandardCharsets.UTF_8)));
+          }
+
+          @Override
+          public void impossible(long windowMs, String why) {
+            heard.add(why);
+          }
+        };
+    Replay.run(site.kafka(), history, 0, toMs, listener);
+    return heard;
   }
 
   /** The decisions are of another method, so that no input is needed. */
