@@ -13,6 +13,7 @@ public enum Misreading {
   EMPTY_WRAPPER("an optional Protobuf StringValue", false),
   TESTED_FAILURE("IS NULL of an expression that may fail", false),
   SPLIT_CHARACTER("a REGEXP_REPLACE that may split an emoji", false),
+  UNTAKEN_GROUP("a REGEXP_EXTRACT of a group that is repeated {0} times", false),
   WRONG_ROW("the rows of a followed table", false),
   QUOTIENT("a quotient that is rounded in each event", true),
   WHOLE_QUOTIENT("a quotient of whole constants beside an aggregate", true),

@@ -35,6 +35,7 @@ final class BoundedRegex {
   private final Pattern linear;
   private final Re2Program program;
   private final int groupCount;
+  private final int lastGroup;
 
   // Both are null if the pattern is left to RE2/J.
   private final RegexStep first;
@@ -83,6 +84,7 @@ final class BoundedRegex {
     linear = Re2CaseFix.compile(regex);
     program = new Re2Program(linear);
     groupCount = linear.groupCount();
+    lastGroup = program.lastGroup();
     first = RegexStepParser.parse(regex).orElse(null);
     openings = first == null ? null : new RegexOpenings(first);
   }
@@ -122,8 +124,16 @@ final class BoundedRegex {
     }
   }
 
+  /** Whether RE2/J has no place for a group, and so says that it matched an empty text. */
+  boolean dropsGroup(int group) {
+    return lastGroup < group && group <= groupCount;
+  }
+
   /** A group of the first match, or null. */
   String extract(String text, int group) {
+    if (dropsGroup(group)) {
+      return null;
+    }
     if (text.length() >= LONG_TEXT && group >= 0 && group <= groupCount) {
       try {
         return extractByAutomaton(text, group);

@@ -98,6 +98,9 @@ final class CompiledExpression implements FieldFormula {
     if (maySplitCharacter(node)) {
       misreadings.add(Misreading.SPLIT_CHARACTER);
     }
+    if (mayExtractUntakenGroup(node)) {
+      misreadings.add(Misreading.UNTAKEN_GROUP);
+    }
     code = compile(translator, computed, fields);
   }
 
@@ -116,6 +119,26 @@ final class CompiledExpression implements FieldFormula {
                 && new BoundedRegex(RexLiteral.stringValue(regex))
                     .onceSplitCharacters(RexLiteral.stringValue(replacement)))
             || call.getOperands().stream().anyMatch(CompiledExpression::maySplitCharacter));
+  }
+
+  private static boolean mayExtractUntakenGroup(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return false;
+    }
+    List<RexNode> operands = call.getOperands().stream().map(RexUtil::removeCast).toList();
+    if (call.getOperator().getName().equals("REGEXP_EXTRACT")
+        && operands.size() == 3
+        && operands.get(1) instanceof RexLiteral pattern
+        && !pattern.isNull()) {
+      var regex = new BoundedRegex(RexLiteral.stringValue(pattern));
+      if (regex.dropsGroup(
+          operands.get(2) instanceof RexLiteral group && group.getValue() instanceof Number number
+              ? number.intValue()
+              : regex.groupCount())) {
+        return true;
+      }
+    }
+    return operands.stream().anyMatch(CompiledExpression::mayExtractUntakenGroup);
   }
 
   /** Calcite prints the type of a CAST, but not that of a TRY_CAST. */

@@ -123,6 +123,15 @@ final class Re2Program {
     return instructions.get(address);
   }
 
+  /** The highest that can take part in a match. One that is repeated {0} times cannot. */
+  int lastGroup() {
+    return instructions.stream()
+        .filter(each -> each.op() == Op.MARK)
+        .mapToInt(each -> each.argument() / 2)
+        .max()
+        .orElse(0);
+  }
+
   int classes() {
     return classStarts.length;
   }

@@ -149,6 +149,17 @@ class BoundedRegexTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"(a){0}b", "b(a){0,0}", "(?:x(a)){0}b", "(a){0}(b)", "(x)?b"})
+  void aGroupThatTakesNoPartIsNullInATextOfAnyLength(String pattern) {
+    BoundedRegex regex = new BoundedRegex(pattern);
+
+    for (String text : List.of("ab", "😀ab", "ab".repeat(40_000))) {
+      assertThat(regex.extract(text, 0)).isEqualTo("b");
+      assertThat(regex.extract(text, 1)).isNull();
+    }
+  }
+
   @Test
   void aGroupThatRepeatsVeryOftenNeedsNoDeepStack() {
     assertThat(new BoundedRegex("(/\\w)+$").extract("/a".repeat(100_000) + "/z", 1))

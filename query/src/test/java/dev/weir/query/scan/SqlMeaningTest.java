@@ -388,6 +388,18 @@ class SqlMeaningTest {
         .isEqualTo(isMisread ? Map.of("q0", Set.of(Misreading.SPLIT_CHARACTER)) : Map.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"(b)(a){0}, 2, true", "(b)(a){0}, 1, false", "(a){0}(b), 1, false"})
+  void resultsOfFormat4ThatTookAnUntakenGroupForEmptyAreDisbelieved(
+      String regex, int group, boolean isMisread) {
+    String sql =
+        "SELECT COUNT(UPPER(REGEXP_EXTRACT(g, '%s', %d))) FROM wins GROUP BY W"
+            .formatted(regex, group);
+
+    assertThat(JobFile.parse(SmallJobs.text(TWO, sql), JobFileRules.ofFormat(4)).misreadings())
+        .isEqualTo(isMisread ? Map.of("q0", Set.of(Misreading.UNTAKEN_GROUP)) : Map.of());
+  }
+
   @Test
   void resultsOfFormat4ThatTookAFailureForAValueAreDisbelieved() {
     String sql = "SELECT g, COUNT(*) FROM wins WHERE cost / views IS NOT NULL GROUP BY W, g";
