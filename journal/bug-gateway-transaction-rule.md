@@ -6,6 +6,6 @@ A review of the code found it. It was not seen on real processes.
 
 **Fix.** An open transaction is dropped when its producer writes in another epoch. An uncommitted read ends at the high watermark.
 
-**Cost.** A result whose commit marker is damaged on every replica counts as missing. Before Kafka 4, a producer that aborts by itself keeps its epoch, and the loss of that marker still goes unseen.
+**Cost.** A result whose commit marker is damaged on every replica counts as missing. Before Kafka 4, a producer that aborts by itself keeps its epoch, so that case [needed another rule](bug-lost-abort-marker.md).
 
 **Test.** `LostMarkerTest` and `SplitBrokerTest.aReadOfUncommittedRecords…`.

@@ -139,7 +139,7 @@ final class CommittedResultReader {
           try {
             if (wanted.test(offset)) {
               RecordKind.WINDOW.numberIn(record).ifPresent(dueMs -> receipts.await(offset, dueMs));
-              parser.read(record);
+              parser.readUndecided(record);
             }
           } catch (IOException e) {
             // The exception is left out because it quotes the record, which may be confidential.

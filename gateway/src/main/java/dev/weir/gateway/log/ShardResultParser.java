@@ -19,6 +19,7 @@ import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.SortableName;
 import dev.weir.gateway.totals.TotalsRules;
 import dev.weir.kafka.BlockHeader;
+import dev.weir.kafka.CommitLabel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -84,6 +85,7 @@ public final class ShardResultParser {
   private final Map<String, Shape> queries = new HashMap<>();
   private final Map<String, Begun> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
+  private Optional<CommitLabel> lastLabel = Optional.empty();
   private long lastTornOffset = -1;
   private long mostBytes = Long.MAX_VALUE;
   private Runnable onTooLarge = () -> {};
@@ -169,6 +171,20 @@ public final class ShardResultParser {
       byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
       read(value, 0, value.length, record.offset());
     }
+  }
+
+  /**
+   * The same for a record that may yet be aborted. If it begins another transaction, the last one
+   * has lost its marker, and is dropped. Before Kafka 4, nothing but its label shows that.
+   */
+  void readUndecided(ConsumerRecord<byte[], byte[]> record) throws IOException {
+    Optional<CommitLabel> label = CommitLabel.of(record).or(() -> lastLabel);
+    if (lastLabel.isPresent() && !label.equals(lastLabel)) {
+      uncommitted.clear();
+      rowsByQuery.clear();
+    }
+    lastLabel = label;
+    read(record);
   }
 
   private void addBlock(ResultBlock block, long offset) throws IOException {

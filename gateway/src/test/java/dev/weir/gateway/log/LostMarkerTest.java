@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.Log;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class LostMarkerTest {
@@ -23,6 +25,27 @@ class LostMarkerTest {
     assertThat(transactions.release())
         .extracting(result -> result.location().firstOffset())
         .containsExactly(successorOffset);
+  }
+
+  @Test
+  void norIsOneThatItsProducerAbortedInTheSameEpoch() throws IOException {
+    var parser = new ShardResultParser(Log.JOB, false, 0);
+    writeLabelled(parser, 1);
+    long successorOffset = offset;
+    writeLabelled(parser, 2);
+
+    assertThat(parser.commit(0))
+        .extracting(result -> result.location().firstOffset())
+        .containsExactly(successorOffset);
+  }
+
+  private void writeLabelled(ShardResultParser parser, long commit) throws IOException {
+    byte[] label = ByteBuffer.allocate(2 * Long.BYTES).putLong(PRODUCER).putLong(commit).array();
+    for (byte[] json : new Log(1).window(0, 0).row("c", "eu", commit).records()) {
+      var record = new ConsumerRecord<byte[], byte[]>("results", 0, offset++, null, json);
+      record.headers().add("weir.commit", label);
+      parser.readUndecided(record);
+    }
   }
 
   private void writeResult(int window, int epoch) throws IOException {
