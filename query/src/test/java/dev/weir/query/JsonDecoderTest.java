@@ -196,7 +196,19 @@ class JsonDecoderTest {
 
   /** A stack trace takes more than this allows. */
   @ParameterizedTest
-  @ValueSource(strings = {"'n':1.5", "'n':'2.5'", "'n':1e30", "'ts':'0000-00-00'", "'ts':1e30"})
+  @ValueSource(
+      strings = {
+        "'n':1.5",
+        "'n':'2.5'",
+        "'n':1e30",
+        "'ts':'0000-00-00'",
+        "'ts':1e30",
+        "'ts':'2027-01-09 24:00'",
+        "'ts':'2027-01-09 12:60'",
+        "'ts':'2027-01-09 12:00:61'",
+        "'ts':'2027-01-09 12:00 +1801'",
+        "'ts':'2027-01-09 12:00 -0160'"
+      })
   void aBadValueCostsNoException(String member) {
     JsonDecoder optional =
         new JsonDecoder(

@@ -31,9 +31,9 @@ public final class FieldValues {
 
   private static final Pattern TIME =
       Pattern.compile(
-          "(?i)(?<day>\\d{4}-\\d\\d-\\d\\d)(?:[T ](?<minute>\\d\\d:\\d\\d)"
-              + "(?:(?<second>:\\d\\d)(?:[.,](?<fraction>\\d{1,3})\\d*+)?)?"
-              + "(?: ?(?<offset>Z|UTC|[-+]\\d\\d(?::?\\d\\d)?))?)?");
+          "(?i)(?<day>\\d{4}-\\d\\d-\\d\\d)(?:[T ](?<minute>(?:[01]\\d|2[0-3]):[0-5]\\d)"
+              + "(?:(?<second>:[0-5]\\d)(?:[.,](?<fraction>\\d{1,3})\\d*+)?)?"
+              + "(?: ?(?<offset>Z|UTC|[-+](?:0\\d|1[0-7])(?::?[0-5]\\d)?|[-+]18(?::?00)?))?)?");
 
   private static final int NANOS_DIGITS_IN_MS = 6;
 
