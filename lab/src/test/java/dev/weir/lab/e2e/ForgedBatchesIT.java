@@ -5,6 +5,7 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.cli.author.TopicSample;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.arrival.ProducerTimestampReader;
 import dev.weir.kafka.InputPartitions;
@@ -130,6 +131,20 @@ class ForgedBatchesIT {
 
       assertThat(Impressions.total(site.results(site.topics().results()), "spend")).isEqualTo(7);
       site.verify("--no-bill");
+    }
+  }
+
+  @Test
+  void aJobIsDraftedFromTheEventsAroundAMalformedBatch() throws Exception {
+    try (Site site = new Site(folder);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      Impressions events = new Impressions(site.input());
+      events.send(producer, 10, 1);
+      forge(site, true, FALSE_LENGTH, (byte) 0);
+      events.send(producer, 10, 1);
+
+      assertThat(TopicSample.take(site.kafka(), site.input(), 100, false).entries()).hasSize(20);
     }
   }
 
