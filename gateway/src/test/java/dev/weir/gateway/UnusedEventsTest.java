@@ -10,6 +10,7 @@ import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.sample.UnusedByGroup.Counts;
 import dev.weir.engine.result.UnusedGroupsRecord;
 import dev.weir.gateway.row.ShardResult;
+import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.ResultStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,12 +154,35 @@ class UnusedEventsTest {
   }
 
   @Test
+  void soMayMissingEventsThatNoEstimateIncludes() throws Exception {
+    publishInEventTime(window -> missing(window, 900).with("events_late_error", 900));
+    assertThat(degradedWindows()).hasSize(19);
+
+    store.addRecount(window(20).recount());
+    assertThat(degradedWindows()).isEmpty();
+  }
+
+  @Test
+  void aBillSearchesTheInputFromAWindowThatCouldNotCountWhatItMissed() {
+    publishInEventTime(window -> missing(window, null));
+    var query = store.job().queries().get(0);
+    var range = new ExactSums.Stretch(START + 10 * WINDOW, START + 11 * WINDOW);
+
+    var bill = new ExactSums(store, query, List.of(query.measures().get(0).numerator()), range);
+
+    assertThat(bill.lateCountedToMs(range)).isEqualTo(START + 20 * WINDOW);
+  }
+
+  private static Log.Draft missing(Log.Draft window, Integer events) {
+    return window.with("events_missing", events).with("reasons", List.of("missing_input"));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Known issue: ROLLUPS-5, input that is lost uncounted is not taken to have been late",
       withExceptions = AssertionError.class)
   void soMayEventsThatWereLostBeforeAnyNodeCountedThem() throws Exception {
-    publishInEventTime(
-        window -> window.with("events_missing", null).with("reasons", List.of("missing_input")));
+    publishInEventTime(window -> missing(window, null));
 
     assertThat(degradedWindows()).isNotEmpty();
   }

@@ -160,10 +160,11 @@ record RangeFacts(
         .sum();
   }
 
-  /** The first window from a position on whose count of late events is only an estimate. */
+  /** The first window from a position on whose count of late events is an estimate, or unknown. */
   Optional<Long> firstWithLateError(long fromMs) {
     return periods.summaries(fromMs, Long.MAX_VALUE).stream()
-        .filter(quarter -> quarter.counted().unused().lateError() > 0)
+        .filter(
+            quarter -> quarter.counted().unused().lateError() > 0 || quarter.counts().open() > 0)
         .flatMap(
             quarter ->
                 inDetail(quarter)
@@ -171,7 +172,7 @@ record RangeFacts(
                         its ->
                             its.windows(fromMs, Long.MAX_VALUE).stream()
                                 .flatMap(List::stream)
-                                .filter(entry -> entry.events().unused().lateError() > 0)
+                                .filter(WindowIndexEntry::mayMiscountLate)
                                 .map(WindowIndexEntry::positionMs))
                     .orElse(Stream.of(Math.max(fromMs, quarter.firstMs()))))
         .findFirst();

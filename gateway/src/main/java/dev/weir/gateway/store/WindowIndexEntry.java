@@ -77,6 +77,11 @@ public record WindowIndexEntry(
     return certainty == Certainty.OPEN && !events.countsMissing();
   }
 
+  /** The stated error is capped by the events that were counted, so it may be 0 for want of any. */
+  boolean mayMiscountLate() {
+    return certainty == Certainty.OPEN || events.unused().lateError() > 0;
+  }
+
   boolean isRecounted() {
     return best.recount();
   }

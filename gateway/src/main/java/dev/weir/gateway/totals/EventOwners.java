@@ -5,6 +5,7 @@ import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.engine.result.ShardWindowRecord;
+import java.util.Objects;
 
 /**
  * Whose some windows' events were, which decides whether their {@link UnusedEvents} are too many.
@@ -29,9 +30,13 @@ public record EventOwners(
     return new EventOwners(
         window.events() - window.tombstones(),
         window.eventsInvalidUnselected(),
-        Math.min(window.eventsUnread(), window.eventsLateError()),
+        Math.min(countedMissing(window), window.eventsLateError()),
         window.unusedByGroup().counts(),
         new InvalidNearby(window.invalidBefore().counts(), window.invalidAfter().counts()));
+  }
+
+  private static long countedMissing(ShardWindowRecord window) {
+    return Math.max(window.eventsUnread(), Objects.requireNonNullElse(window.eventsMissing(), 0L));
   }
 
   EventOwners plus(EventOwners more) {
