@@ -177,9 +177,12 @@ public final class RowParser {
               places.stream()
                   .map(place -> place < 0 ? RowCells.BAD : RowCells.cell(old.cells(), 0, place))
                   .toArray());
-      boolean hadNoKey =
-          Arrays.equals(old.recordKey(), RowCells.project(old.cells(), other.keyColumns()));
+      byte[] oldJoinKey = RowCells.project(old.cells(), other.keyColumns());
+      boolean hadNoKey = Arrays.equals(old.recordKey(), oldJoinKey);
       byte[] key = hadNoKey ? keyOf(row) : old.recordKey();
+      if (isLost(old.cells()) && RowCells.hasBad(oldJoinKey)) {
+        return new RowChange(key, lostOfEveryJoinKey(), 0);
+      }
       var first = new RowChange(key, row, 0);
       return areAllLost || isLost(old.cells()) ? withdrawn(first, 0) : first;
     };

@@ -85,6 +85,23 @@ class FollowedTableTest {
   }
 
   @Test
+  void rowsThatWereAllUnknownStaySoInATableWithOtherColumns() {
+    Job wider =
+        JobFile.parse(JOB.replace("budget:", "note: {type: text, optional: true}, budget:"));
+    put("7", "{'owner':'ann'}", 0);
+    rows.apply(
+        List.of(
+            new RowChange(bytes("outage"), parser.lostOfEveryJoinKey(), 10),
+            new RowChange(bytes("outage"), null, 20)));
+
+    TableRows converted = rows.as(FollowedTable.of(wider).get(0));
+
+    assertThat(List.of(0, 10, 20))
+        .map(paneMs -> ownerOf(wider, 0, converted, "7", paneMs))
+        .containsExactly("ann", "invalid", "ann");
+  }
+
+  @Test
   void aJobThatOlderNodesShareCannotHaveOne() {
     assertThatThrownBy(() -> JobFile.parse(JOB, JobFileRules.STORED_FORMAT_3))
         .isInstanceOf(SetupException.class)
