@@ -126,7 +126,9 @@ final class DatedRows {
     }
     hasChanged |= before != null && !Arrays.equals(before, change.cells());
     hasChanged |= change.cells() != null && rows.hasRival(change.recordKey(), change.cells());
-    rows.apply(List.of(change));
+    var batch = new ChangeBatch(rows, Integer.MAX_VALUE);
+    batch.add(change);
+    rows.apply(batch.changes());
     partitionOf[key] = record.partition();
     offsetOf[key] = record.offset();
     timeOf[key] = timeMs;
@@ -145,11 +147,23 @@ final class DatedRows {
           parser.lostOfAnyJoinKey(),
           0,
           Math.min(firstMs, Long.MAX_VALUE / 2) + Sweep.LONGEST_REFILL_MS);
-    } else if (hasChanged || lostUntilMs > 0) {
+    } else if (hasChanged || hasGrown() || lostUntilMs > 0) {
       state(parser.lostOfAnyJoinKey(), 0, firstMs);
     } else { // As in a job, the only rows that a table has had hold before it was filled too.
       rows.allVersions().toList().forEach(row -> state(row, 0, firstMs));
     }
+  }
+
+  /** Whether a row came after the topic's first fill, which ends as a {@link Sweep}'s does. */
+  private boolean hasGrown() {
+    long lastMs = firstMs;
+    for (long addedMs : rows.restateAll().mapToLong(RowChange::fromMs).sorted().toArray()) {
+      if (addedMs - lastMs > Sweep.REFILL_PAUSE_MS || addedMs - firstMs > Sweep.LONGEST_REFILL_MS) {
+        return true;
+      }
+      lastMs = addedMs;
+    }
+    return false;
   }
 
   private void stateDoubts(long untracedUntilMs, boolean isTrimmed) {

@@ -16,7 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class Sweep {
 
   /** A topic that was made again is taken to be filled after a pause this long, or in any case. */
-  private static final long REFILL_PAUSE_MS = 5000;
+  static final long REFILL_PAUSE_MS = 5000;
 
   static final long LONGEST_REFILL_MS = 60_000;
 

@@ -38,6 +38,27 @@ class DatedRowsTest {
   }
 
   @Test
+  void aRowThatIsAddedAfterTheFillIsAChange() {
+    put(0, "a", "acme");
+    put(2, "b", "bolt");
+    assertThat(owners("b", -1)).containsExactly("bolt");
+
+    put(25, "c", "zeta");
+
+    assertThat(owners("c", -1, 10, 25)).containsExactly(UNKNOWN, NO_ROW, "zeta");
+  }
+
+  @Test
+  void aKeyThatIsWrittenAgainUnchangedPassesItsRival() {
+    put(0, "a", "acme");
+    site.nowMs = startMs + 10_000;
+    site.put("rival", "a", "bolt");
+    put(20, "a", "acme");
+
+    assertThat(owners("a", 5, 15, 25)).containsExactly("acme", "bolt", "acme");
+  }
+
+  @Test
   void aRowIsUnknownOnlyWhileACompactedRecordMayHaveBeenIts() {
     put(0, "b", "zeta");
     put(5, "a", "acme");
