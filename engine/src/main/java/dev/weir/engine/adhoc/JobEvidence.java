@@ -121,10 +121,22 @@ public final class JobEvidence {
                     .formatted(doubt, InputDoubt.CAUSE));
   }
 
-  /** Whether the log lacks what the result for a time had, as after its topic was created again. */
+  /**
+   * Whether the log lacks what the result for a time had, as after its topic was created again. For
+   * a source that was added later, its first result speaks.
+   */
   private boolean hasLostPublished(JobHistory known, long timeMs) {
     long sources = sourcesIn(known.jobAt(timeMs).topics());
-    return sources != 0 && new RetainedInput(kafka, admin, known, sources, timeMs).mayBeLost();
+    long added = sourcesIn(known.inputTopics()) & ~sources;
+    return (sources != 0 && mayBeLost(known, sources, timeMs))
+        || IntStream.range(0, known.inputTopics().size())
+            .filter(source -> Sources.has(added, source))
+            .anyMatch(
+                source -> mayBeLost(known, 1L << source, known.firstWith(source).firstWindowMs()));
+  }
+
+  private boolean mayBeLost(JobHistory known, long sources, long timeMs) {
+    return new RetainedInput(kafka, admin, known, sources, timeMs).mayBeLost();
   }
 
   /**

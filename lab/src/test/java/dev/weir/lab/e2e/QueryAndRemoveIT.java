@@ -306,6 +306,50 @@ class QueryAndRemoveIT {
     }
   }
 
+  @Test
+  void aRemadeTopicIsNotTakenForEmptyBeforeItsSourceWasAdded() throws Exception {
+    String text =
+        """
+        sources:
+          wins: {topic: impressions, fields: {c: {type: text}}}
+        queries:
+          q: {sql: "SELECT COUNT(*) FROM wins GROUP BY TUMBLE(INTERVAL '2' SECOND)"}
+        """;
+    try (Site site = new Site(folder, "2s", text);
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "LogAppendTime");
+      var topic =
+          new NewTopic(site.input() + "_added", 1, (short) 1)
+              .configs(Map.of("message.timestamp.type", "LogAppendTime"));
+      admin.createTopics(List.of(topic)).all().get();
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      String added =
+          """
+            added: {topic: %s, fields: {c: {type: text}}}
+          queries:
+            r: {sql: "SELECT COUNT(*) FROM added GROUP BY TUMBLE(INTERVAL '2' SECOND)"}
+          """
+              .formatted(topic.name());
+      Path both = site.write("both.yaml", site.jobText().replace("queries:\n", added));
+      Site.succeed(site.start("apply", "--job", both));
+      node.kill();
+      long toMs = System.currentTimeMillis();
+      Object[] asked = {
+        "--job", both, "--from", fromMs, "--to", toMs, "SELECT COUNT(*) FROM added"
+      };
+      Site.succeed(site.start("query", asked));
+
+      admin.deleteTopics(List.of(topic.name())).all().get();
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> admin.createTopics(List.of(topic)).all().get());
+
+      MistakesIT.assertExplained(site.start("query", asked), "made again");
+    }
+  }
+
   /** Ten records of a time, ten from a minute before it, and ten more of that time. */
   private static void sendAroundLateRecords(Site site, long atMs) throws Exception {
     try (var producer = Impressions.producer(Map.of())) {
