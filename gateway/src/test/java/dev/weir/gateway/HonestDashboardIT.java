@@ -134,10 +134,12 @@ class HonestDashboardIT extends BrowserFixture {
                 .row(Collections.singletonMap("shop", null), Map.of("sales", Log.exact(222)))
                 .commit());
 
-    open("#pick=");
+    open("#pick=&compare=s1");
 
     see(".headline strong", "972");
     List.of("(empty)", "750", "(none)", "222").forEach(shown -> see("main", shown));
+    List.of("(none or empty)", "972").forEach(shown -> see(".comparison", shown));
+    List.of("(empty)", "(none)").forEach(shown -> see(".latest", shown));
   }
 
   @Test

@@ -26,11 +26,23 @@ export class Comparison {
     return { by: this.view.field, [`group.${this.view.field}`]: this.values, ...this.#range };
   }
 
+  /** One row for each value. A blank one may be two groups, null and empty, which the gateway adds up. */
+  async #totals(range) {
+    const { field, signal, totalled } = this.view;
+    const ask = question => get(this.view.path('totals'), question, signal);
+    const found = await ask(this.#question());
+    const named = found.rows.filter(row => (row.group[field] ?? '') !== '');
+    if (found.rows.length - named.length < 2) return found;
+    const [blank] = (await ask({ [`group.${field}`]: '', ...range })).rows;
+    const size = row => row.measures[totalled[0].name]?.estimate ?? 0;
+    return { ...found, rows: [...named, { ...blank, group: { [field]: '' } }].sort((a, b) => size(b) - size(a)) };
+  }
+
   async receive(summary) {
     const { view } = this;
     if (summary.error) return;
     const range = (this.#range = { from: summary.from, to: summary.to });
-    const found = await get(view.path('totals'), this.#question(), view.signal).catch(problem => problem);
+    const found = await this.#totals(range).catch(problem => problem);
     if (range !== this.#range || view.signal.aborted) return;
     if (!found.rows) return void fill(this.#table, element('p.soft', null, found.message));
     // A row under a name that was not asked for is a number in its own spelling, such as 1.50 for 1.5.
@@ -47,7 +59,7 @@ export class Comparison {
   #row(value, total, index) {
     const { totalled, compared } = this.view;
     return element('tr', null,
-      cells([element('span.swatch', { style: { background: seriesColor(index) } }), words.short(value || '(none)')]),
+      cells([element('span.swatch', { style: { background: seriesColor(index) } }), words.short(words.pickName(value))]),
       total ? cells(...totalled.map(measure => words.figure(measure, total.measures[measure.name])))
         : element('td.soft', { colspan: totalled.length }, 'No events were seen in this period'),
       cells(index > 0 && element('a', { href: link({ compare: compared.filter(other => other !== value) }), 'aria-label': `Stop comparing ${value}` }, '✕')));
@@ -57,6 +69,6 @@ export class Comparison {
     const { points, refusal } = this.curves;
     if (!points.length) return this.chart.clear(refusal);
     this.chart.draw(points.map(point => point.to),
-      this.values.map((value, i) => ({ name: words.short(value || '(none)'), color: seriesColor(i), bounds: points.map(point => point.bounds[i]) })));
+      this.values.map((value, i) => ({ name: words.short(words.pickName(value)), color: seriesColor(i), bounds: points.map(point => point.bounds[i]) })));
   }
 }

@@ -115,9 +115,12 @@ export class RecentWindows {
     const ends = [];
     for (let end = Math.min(...this.#windows.keys()); end <= latest.window_end; end += this.query.window.slide_ms) ends.push(end);
     const windows = ends.map(end => this.#windows.get(end));
-    const rowsByName = windows.map(window => new Map(window?.rows.map(row => [this.view.partName(row), row])));
-    const names = this.#largest(windows);
-    const shown = this.focus === null ? names : [this.focus];
+    const all = windows.flatMap(window => window?.rows ?? []);
+    const nameOf = this.#namer(all);
+    const rowsByName = windows.map(window => new Map(window?.rows.map(row => [nameOf(row), row])));
+    const names = this.#largest(all, nameOf);
+    const focused = [...new Set(all.filter(row => this.view.partName(row) === this.focus).map(nameOf))].sort();
+    const shown = this.focus === null ? names : focused.length ? focused : [this.focus];
     const colorOf = name => seriesColor(Math.max(0, names.indexOf(name)));
     for (const { measure, chart } of this.charts) {
       chart.draw(ends, shown.map(name =>
@@ -128,15 +131,20 @@ export class RecentWindows {
       words.hadNoInput(latest) ? ' No input came in it.' : !latest.rows.length && !this.query.selective && ' No events were seen in it.',
       latest.events_late > 0 && ` ${words.whole(latest.events_late)} event(s) came too late for their windows.`);
     fill(this.#strip, windows.map((window, i) => stripCell(window, ends[i])));
-    this.#drawTable(latest, name => (names.includes(name) ? colorOf(name) : 'transparent'));
+    this.#drawTable(latest, nameOf, name => (names.includes(name) ? colorOf(name) : 'transparent'));
+  }
+
+  /** Gives each of some rows the name of its line. A blank pick may have one for null and one for empty text. */
+  #namer(rows) {
+    const { view } = this;
+    if (new Set(rows.map(row => row.group[view.field]).filter(value => value === null || value === '')).size < 2) return row => view.partName(row);
+    return row => [view.field, ...view.splitBy].map(field => words.valueName(row.group[field])).join(' · ');
   }
 
   /** The names that get a line, in an order that keeps their colours steady. */
-  #largest(windows) {
+  #largest(rows, nameOf) {
     const sizes = new Map();
-    for (const row of windows.flatMap(window => window?.rows ?? [])) {
-      sizes.set(this.view.partName(row), (sizes.get(this.view.partName(row)) ?? 0) + this.#size(row));
-    }
+    for (const row of rows) sizes.set(nameOf(row), (sizes.get(nameOf(row)) ?? 0) + this.#size(row));
     return [...sizes].sort((a, b) => b[1] - a[1]).slice(0, MOST_LINES).map(([name]) => name).sort();
   }
 
@@ -144,14 +152,14 @@ export class RecentWindows {
     return row.measures[this.sizedBy.name]?.estimate ?? 0;
   }
 
-  #drawTable(latest, colorOf) {
+  #drawTable(latest, nameOf, colorOf) {
     const { measures } = this.query;
     const place = row => (this.rank ? row.measures[this.rank.name].estimate : -this.#size(row));
     const rows = [...latest.rows].sort((a, b) => place(a) - place(b)).slice(0, MOST_ROWS).map(row => {
-      const name = this.view.partName(row);
-      const focused = name === this.focus;
+      const [name, part] = [nameOf(row), this.view.partName(row)];
+      const focused = part === this.focus;
       return element(focused ? 'tr.focused' : 'tr', null, cells(
-        element('a', { href: link({ focus: focused ? undefined : name }) },
+        element('a', { href: link({ focus: focused ? undefined : part }) },
           element('span.swatch', { style: { background: colorOf(name) } }), words.short(name)),
         ...measures.map(measure => words.figure(measure, row.measures[measure.name])),
         [words.badge(words.qualityOf([row]), words.because([row])), row.uncertain && words.badge('uncertain')]));

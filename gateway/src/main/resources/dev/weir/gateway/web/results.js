@@ -115,7 +115,7 @@ function show(root, view) {
   fill(root, element('div.stack', null,
     element('div.title', null,
       element('div', null,
-        element('h1', null, field ? `${words.label(field)} ${words.short(pick || '(none or empty)')}` : words.label(query.name)), subtitle),
+        element('h1', null, field ? `${words.label(field)} ${words.short(words.pickName(pick))}` : words.label(query.name)), subtitle),
       running && view.period.choices(),
       element('button', { id: 'copy', onclick: copyLink }, 'Copy link')),
     view.period.form(),

@@ -17,6 +17,7 @@ const REASONS = new Map([
 export const noun = name => ABBREVIATIONS.get(name) ?? name.replace(/_id$/, '').replaceAll('_', ' ');
 export const label = name => noun(name).replace(/^./, first => first.toUpperCase());
 export const plural = word => word.replace(/([^aeiou])y$/, '$1ie').replace(/(s|x|ch)$/, '$1e') + 's';
+export const pickName = value => value || '(none or empty)';
 export const valueName = value => (value === null ? '(none)' : String(value) || '(empty)');
 
 /** A very long name loses its middle, since names tend to differ at their ends. */
