@@ -5,10 +5,14 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultOutput;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
 import java.util.List;
@@ -34,6 +38,15 @@ public final class CountingJob {
   }
 
   CountingJob(WindowSpec windows, double confidence, Job.Recounts recounts) {
+    this(windows, confidence, recounts, JobFileRules.CURRENT);
+  }
+
+  public CountingJob(WindowSpec windows, JobFileRules rules) {
+    this(windows, 0.95, Job.Recounts.ALL, rules);
+  }
+
+  private CountingJob(
+      WindowSpec windows, double confidence, Job.Recounts recounts, JobFileRules rules) {
     Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
     Query stated =
         new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, confidence, 2000);
@@ -52,7 +65,13 @@ public final class CountingJob {
                 16,
                 true,
                 recounts,
-                Job.Bounds.LEARNED));
+                Job.Bounds.LEARNED,
+                Encoding.JSON,
+                Job.DEFAULT_TOLERANCE,
+                ResultOutput.DEFAULT,
+                rules,
+                Sources.ONE,
+                Map.of()));
   }
 
   /** A shard's result, in which each of some groups has the same count. */

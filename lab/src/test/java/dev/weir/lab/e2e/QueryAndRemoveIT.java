@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.loss.InputLoss;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
@@ -27,6 +28,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +57,28 @@ class QueryAndRemoveIT {
   /** Without the times. */
   private static List<String> rows(String output) {
     return BillsIT.rowsOf(output).map(line -> line.split(",", 3)[2]).toList();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anAnswerThatCannotBeWrittenFailsWithItsReason() throws Exception {
+    try (Site site = new Site(folder)) {
+      site.createInput(1, "LogAppendTime");
+      List<String> command = new ArrayList<>(List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"));
+      command.addAll(
+          InstallDirectory.weir(
+              "query",
+              "--bootstrap=" + site.kafka().bootstrap(),
+              "--job=" + site.write("asked.yaml", site.jobText()),
+              "--from=2020-01-01T00:00:00Z",
+              "--to=2020-01-02T00:00:00Z",
+              "SELECT COUNT(*) FROM " + site.input()));
+
+      try (var query = ChildProcess.start(command, folder.resolve("query.log"))) {
+        assertThat(query.awaitExit(Site.PATIENCE)).isOne();
+        assertThat(query.output()).contains("standard output is full");
+      }
+    }
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Names have SQL's scopes, and one source changes nothing about another's events. */
 class SqlMeaningTest {
@@ -138,6 +139,24 @@ class SqlMeaningTest {
   void anInvalidEventCountsByItsKeyWhateverAnotherSourcesKeyIs(String key) {
     Job job = job(KEYED.formatted(key), "SELECT g, COUNT(*), SUM(cost) FROM wins GROUP BY W, g");
     assertAnswers(job, "a=3,10", 3, KEYED_WINS, "");
+  }
+
+  @Test
+  void anInvalidEventIsInTheNullGroupOfAFieldThatItsKeyLacks() {
+    assertGroupsByRegion("g");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: SOURCES-2, a stratum has no null for a field of another source's key",
+      withExceptions = AssertionError.class)
+  void anInvalidEventIsInThatGroupThoughAnotherSourcesKeyHasTheField() {
+    assertGroupsByRegion("g|r");
+  }
+
+  private static void assertGroupsByRegion(String key) {
+    Job job = job(KEYED.formatted(key), "SELECT r, COUNT(*) FROM wins GROUP BY W, r");
+    assertAnswers(job, "eu=1 null=1", 1, "a={'g':'a','r':'eu'} a={", "");
   }
 
   private static void assertAnswers(Job job, String expected, int invalid, String... bySource) {
