@@ -26,6 +26,6 @@ SAMPLING-8 was left over from [an earlier fix](bug-batches-of-free-events.md): i
 
 **Formats.** A window that skips has method 24, which older builds decline to replay. Older decisions have none of the new figures, and replay as before.
 
-**What is left (SAMPLING-10).** An independent trial gave 100 to 300 campaigns a batch each, every few windows. Averages held 80 to 96%, and unflagged ones 71 to 80%, since a group learns only from its own batches. Pooling swings over groups was not tried. With many measures the memory's 4,096 entries probably overflow too. The new swings now give way first, so that they cannot crowd out what sums remember; no test shows that. `LumpsIT.averagesAllowForBatchesLikeThoseOfOtherGroups` is expected to fail.
+**What was left.** A group learned only from its own batches, which was [SAMPLING-10](bug-own-flush-timers.md). If the memory overflows, the new swings give way first, so that they cannot crowd out what sums remember; no test shows that.
 
 **Tests.** `LumpsIT`: `averagesAllowFor…`, `sumsAllowForDearer…`, and the two `theFirstWindowThatSkipsAllowsForBatches…`.

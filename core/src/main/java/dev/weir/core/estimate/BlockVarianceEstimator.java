@@ -170,6 +170,11 @@ public final class BlockVarianceEstimator {
     return shortening[slot - firstSlot];
   }
 
+  /** What a slot's sampled ranges were worth, until {@link #extrapolate} has overwritten it. */
+  public double sampled(double[] slots, int slot) {
+    return slots[slot] * perOdds[slot - firstSlot];
+  }
+
   public double skipped() {
     return skipped;
   }

@@ -83,19 +83,23 @@ public record GroupHistory(
     return measure | 1 << 13;
   }
 
+  static boolean isOfASwing(long place) {
+    return (place >> Integer.SIZE & (dipsOf(0) | risesOf(0))) != 0;
+  }
+
   /** The largest of recent windows' {@link LoneGroupLumps}. */
   double lump(int source) {
     return outlier(LUMP, source);
   }
 
-  /** In place of a group: the runs in the sketches of groups of a size. */
-  static int runsOfSize(int size) {
+  /** In place of a group: all groups of a size, for their sketches' runs or {@link PeerSwings}. */
+  static int ofSize(int size) {
     return LUMP - 1 - size;
   }
 
   /** The largest {@link dev.weir.core.sketch.SkippedRuns#runShare} of recent windows. */
   double runShare(int sketch, int size) {
-    return outlier(runsOfSize(size), sketch);
+    return outlier(ofSize(size), sketch);
   }
 
   double spread(int group, int source) {

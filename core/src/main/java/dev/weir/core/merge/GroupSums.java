@@ -27,6 +27,7 @@ final class GroupSums {
   private SkippedSumEstimate[] extrapolations;
   private double[] covariances;
   private List<AverageOfBlocks> averages;
+  private List<PeerSwings.Batch> batches;
 
   GroupSums(GroupKey key, int query) {
     this.key = key;
@@ -130,9 +131,18 @@ final class GroupSums {
     return Math.max(0, events);
   }
 
+  /** Roughly all their events, read or skipped. */
+  double allEvents(int source) {
+    return events(source) + skippedEvents(source);
+  }
+
   /** Takes an extrapolation for each source, and a covariance for each measure. */
   void extrapolated(
-      SkippedSumEstimate[] bySource, double[] byMeasure, List<AverageOfBlocks> ofAverages) {
+      SkippedSumEstimate[] bySource,
+      double[] byMeasure,
+      List<AverageOfBlocks> ofAverages,
+      List<PeerSwings.Batch> met) {
+    batches = met;
     averages = ofAverages;
     extrapolations = bySource;
     covariances = byMeasure;
@@ -140,6 +150,10 @@ final class GroupSums {
 
   List<AverageOfBlocks> averages() {
     return averages;
+  }
+
+  List<PeerSwings.Batch> batches() {
+    return batches;
   }
 
   boolean isExtrapolated() {

@@ -86,14 +86,10 @@ final class LastWholeWindow {
 
   /** The head has the largest groups, and they are at least a third of it. */
   private static double mostEventsInTail(List<GroupSums> head) {
-    double[] sizes = head.stream().mapToDouble(group -> eventsOf(group, 0)).sorted().toArray();
+    double[] sizes = head.stream().mapToDouble(group -> group.allEvents(0)).sorted().toArray();
     return sizes.length == 0
         ? Double.POSITIVE_INFINITY
         : MARGIN_OF_TAIL * sizes[2 * sizes.length / 3];
-  }
-
-  private static double eventsOf(GroupSums group, int source) {
-    return group.events(source) + group.skippedEvents(source);
   }
 
   /** One source, then and now. */
@@ -122,7 +118,7 @@ final class LastWholeWindow {
       DoubleList ratios = new DoubleList();
       for (int group = 0; group < now.length; group++) {
         if (now[group] != null && !isSmall(group)) {
-          ratios.add(eventsOf(now[group], source) / events[source][group]);
+          ratios.add(now[group].allEvents(source) / events[source][group]);
         }
       }
       double[] sorted = ratios.sorted();

@@ -41,7 +41,7 @@ public record MergeDecision(
    * move a digit, and keep the old computation for decisions of older methods. That includes adding
    * a field to the published records.
    */
-  public static final int METHOD = 24;
+  public static final int METHOD = 25;
 
   /** It differs from the next only in the bounds over skipped offsets. */
   static final int METHOD_WITH_UNCONFIRMED_ENDS = 23;

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * merger. Immutable.
  *
  * <p>The memory of an outlying block fades only in windows that skipped offsets, and it fades more
- * slowly the more they skipped. It also holds the lumps and runs that any group may have.
+ * slowly the more they skipped. It also holds the lumps, runs and swings that any group may have.
  *
  * @param residuals of outlying blocks, by {@link LargestEventsReport#key}, the least recently seen
  *     first
@@ -146,12 +146,16 @@ public record OutlierMemory(
       }
       Swings.recall(query, group, sums, residuals, recalled);
     }
-    for (long place : shared(output, sums).keySet()) {
-      Float figure = residuals.get(sharedKey(query, place));
-      if (figure != null) {
-        recalled.put(place, figure);
-      }
-    }
+    shared(output, sums)
+        .forEach(
+            (place, now) -> {
+              // Bounds find this window's lumps and runs for themselves.
+              float shown = GroupHistory.isOfASwing(place) ? now.floatValue() : 0;
+              float figure = Math.max(shown, residuals.getOrDefault(sharedKey(query, place), 0f));
+              if (figure > 0) {
+                recalled.put(place, figure);
+              }
+            });
     return recalled;
   }
 
@@ -166,10 +170,11 @@ public record OutlierMemory(
     for (int sketch = 0; sketch < sums.runs(output).size(); sketch++) {
       for (int size = 0; size < SkippedRuns.SIZES; size++) {
         figures.put(
-            GroupHistory.place(GroupHistory.runsOfSize(size), sketch),
+            GroupHistory.place(GroupHistory.ofSize(size), sketch),
             sums.runs(output).get(sketch).runShare(size));
       }
     }
+    PeerSwings.show(output, sums, figures);
     return figures;
   }
 

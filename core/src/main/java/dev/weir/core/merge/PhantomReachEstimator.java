@@ -38,6 +38,7 @@ final class PhantomReachEstimator {
   private final GroupHistory history;
   private final double phantoms;
   private final PeerOutlierAllowance peers;
+  private final PeerSwings peerRises;
   private final LargeEventAllowance tail;
   private final RareEventAllowance rare;
 
@@ -62,6 +63,7 @@ final class PhantomReachEstimator {
     this.history = history;
     phantoms = ConfidenceConstants.stated(statedConfidence).phantoms();
     peers = new PeerOutlierAllowance(statedConfidence);
+    peerRises = new PeerSwings(history, GroupHistory.risesOf(source));
     this.tail = tail;
   }
 
@@ -108,6 +110,11 @@ final class PhantomReachEstimator {
   /** The same for one that is worth far more. */
   double ofRise(GroupSums group, int slot) {
     return group.extrapolation(source).exposure() * history.rise(group.number(), slot);
+  }
+
+  /** The reach of a batch of dear events, like those that other groups have had. */
+  double ofPeersRise(GroupSums group) {
+    return peerRises.reach(group, source);
   }
 
   /** The reach of the events that are so rare that the sample may show none in any group. */

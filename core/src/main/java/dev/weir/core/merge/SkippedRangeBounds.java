@@ -47,8 +47,10 @@ final class SkippedRangeBounds {
   private final boolean learned;
   private final WindowSums sums;
 
-  /** By measure. */
+  // By measure.
   private final boolean[] averages;
+  private final PeerSwings[] peerDips;
+  private final PeerSwings[] peerRises;
 
   /**
    * The share of the extrapolated amount that may not exist, because the skipped offsets hold
@@ -79,7 +81,12 @@ final class SkippedRangeBounds {
     this.sums = sums;
     learned = compiled.job().bounds() == Job.Bounds.LEARNED;
     averages = new boolean[output.query().measures().size()];
+    peerDips = new PeerSwings[averages.length];
+    peerRises = new PeerSwings[averages.length];
     for (int measure = 0; measure < averages.length; measure++) {
+      int slot = GroupHistory.ofAverage(measure);
+      peerDips[measure] = new PeerSwings(history, GroupHistory.dipsOf(slot));
+      peerRises[measure] = new PeerSwings(history, GroupHistory.risesOf(slot));
       averages[measure] = CompiledJob.isAverage(output.query().measures().get(measure));
     }
     double confidence = output.query().confidence();
@@ -147,6 +154,7 @@ final class SkippedRangeBounds {
     }
     double ofBlock =
         Math.max(reaches[source].ofBlock(group), reaches[source].ofRise(group, source));
+    ofBlock = Math.max(ofBlock, reaches[source].ofPeersRise(group));
     double seen = Math.max(ofBlock, reaches[source].ofLargeEvent(group));
     // Until enough blocks have been compared, one that was skipped may be all this group's.
     SkippedSumEstimate skipped = group.extrapolation(source);
@@ -327,6 +335,8 @@ final class SkippedRangeBounds {
     int slot = GroupHistory.ofAverage(measure);
     double ofRise = Math.max(reaches[top].ofRise(group, top), reaches[top].ofRise(group, slot));
     double ofDip = Math.max(reaches[top].ofDip(group, top), reaches[top].ofDip(group, slot));
+    ofRise = Math.max(ofRise, peerRises[measure].reach(group, top));
+    ofDip = Math.max(ofDip, peerDips[measure].reach(group, top));
     double reachAbove =
         Math.max(
             Math.max(diluted * excess, ofBlock),

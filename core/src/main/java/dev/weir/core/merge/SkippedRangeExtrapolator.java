@@ -61,7 +61,7 @@ final class SkippedRangeExtrapolator {
 
   private final int[] termOf;
 
-  /** Source 0 often only says whether a group exists, and then needs no extrapolation. */
+  /** Source 0 often only counts a group's events, and then needs no extrapolation. */
   private final int firstMeasured;
 
   // By measure, the sources of its numerator and of its denominator, which is negative if it has
@@ -87,6 +87,7 @@ final class SkippedRangeExtrapolator {
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
+  private final BatchFinder batchFinder;
   private final double[] replicates = new double[Replicates.COUNT];
 
   /**
@@ -156,6 +157,7 @@ final class SkippedRangeExtrapolator {
     slots = new double[termOf.length][samples.slots()];
     seenIn = new BitSet[termOf.length];
     Arrays.setAll(seenIn, source -> new BitSet());
+    batchFinder = new BatchFinder(samples, slots, seenIn);
     ratios = new double[termOf.length];
     worthAtHome = new double[termOf.length][samples.size()];
     worthSpread = new double[termOf.length];
@@ -202,6 +204,10 @@ final class SkippedRangeExtrapolator {
     for (int i = 0; i < group.strata().size(); i++) {
       fillSlots(group, group.strata().get(i));
     }
+    List<PeerSwings.Batch> batches = batches(group);
+    if (firstMeasured > 0) {
+      clear(0);
+    }
     SkippedSumEstimate[] extrapolations = new SkippedSumEstimate[termOf.length];
     for (int source = 0; source < termOf.length; source++) {
       SkippedSumEstimate sum = new SkippedSumEstimate();
@@ -230,15 +236,30 @@ final class SkippedRangeExtrapolator {
     for (int measure = 0; measure < covariances.length; measure++) {
       covariances[measure] = bottoms[measure] < 0 ? 0 : covariance(tops[measure], bottoms[measure]);
     }
-    group.extrapolated(extrapolations, covariances, averages(group));
+    group.extrapolated(extrapolations, covariances, averages(group), batches);
     for (int source = 0; source < termOf.length; source++) {
-      for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
-        Arrays.fill(slots[source], samples.get(p).firstSlot(), samples.get(p).endSlot(), 0);
-        worthAtHome[source][p] = 0;
-      }
-      worthSpread[source] = 0;
-      seenIn[source].clear();
+      clear(source);
     }
+  }
+
+  private void clear(int source) {
+    for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
+      Arrays.fill(slots[source], samples.get(p).firstSlot(), samples.get(p).endSlot(), 0);
+      worthAtHome[source][p] = 0;
+    }
+    worthSpread[source] = 0;
+    seenIn[source].clear();
+  }
+
+  /** The slots must not yet hold residuals. */
+  private List<PeerSwings.Batch> batches(GroupSums group) {
+    for (int source = Math.max(1, firstMeasured); source < termOf.length; source++) {
+      batchFinder.search(group, source, source, 0);
+    }
+    for (int measure : averages) {
+      batchFinder.search(group, GroupHistory.ofAverage(measure), tops[measure], bottoms[measure]);
+    }
+    return batchFinder.takeFound();
   }
 
   private List<AverageOfBlocks> averages(GroupSums group) {
@@ -269,8 +290,8 @@ final class SkippedRangeExtrapolator {
   private void fillSlots(GroupSums group, StratumSums stratum) {
     int home = partitioning.of(stratum);
     int fed = 0;
-    for (int source = firstMeasured; source < termOf.length; source++) {
-      if (group.addsTo(stratum, source)) {
+    for (int source = 0; source < termOf.length; source++) {
+      if ((source == 0 || source >= firstMeasured) && group.addsTo(stratum, source)) {
         sourcesFed[fed++] = source;
         expect(source, home, stratum.estimator(termOf[source]).scannedEstimate());
       }

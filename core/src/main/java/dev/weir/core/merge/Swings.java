@@ -108,7 +108,7 @@ final class Swings {
     }
   }
 
-  private static double ofABatch(double residual, double event) {
+  static double ofABatch(double residual, double event) {
     return residual > FEWEST_IN_A_BATCH * event ? residual : 0;
   }
 }

@@ -47,7 +47,7 @@ final class UnmetBatches {
       for (int size = 0; size < SkippedRuns.SIZES; size++) {
         double figure = sums.runs(output).get(sketch).toRememberFor(share, size);
         if (figure > 0) {
-          long place = GroupHistory.place(GroupHistory.runsOfSize(size), sketch);
+          long place = GroupHistory.place(GroupHistory.ofSize(size), sketch);
           outliers.merge(place, (float) figure, Math::max);
         }
       }

@@ -67,11 +67,18 @@ class LumpsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: SAMPLING-10 an average learns nothing from other groups' batches",
-      withExceptions = AssertionError.class)
   void averagesAllowForBatchesLikeThoseOfOtherGroups() {
     passes("--averages --traffic free-batches-in-turn --runs 9 --windows 5 --spans 1 --read 10");
+  }
+
+  @Test
+  void averagesHoldThoughEachGroupFlushesOnItsOwnTimer() {
+    passes("--averages --traffic own-timers.* --runs 9 --windows 5 --spans 5 --read 20");
+  }
+
+  @Test
+  void unflaggedSumsAndRatiosHoldInAWindowThatMeetsNoGroupsDearBatch() {
+    passes("--ratios --traffic own-timers-dearer --runs 9 --windows 20 --spans 5 --read 20");
   }
 
   @Test

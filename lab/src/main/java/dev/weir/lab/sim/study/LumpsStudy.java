@@ -36,6 +36,10 @@ public final class LumpsStudy extends Study {
           "SUM(cost_micros) AS spend, COUNT(*) FILTER (WHERE type = 'click') AS clicks");
   private static final Job AVERAGES =
       SimulatedJobs.measuring("SUM(cost_micros) AS spend, COUNT(*) AS n, AVG(cost_micros) AS mean");
+  private static final Job RATIOS =
+      SimulatedJobs.measuring(
+          "SUM(cost_micros) AS spend, COUNT(*) FILTER (WHERE cost_micros > 0) / COUNT(*) AS paid,"
+              + " SUM(cost_micros) / COUNT(*) FILTER (WHERE cost_micros > 0) AS price");
   private static final Job PERCENTILES =
       SimulatedJobs.measuring(
           "PERCENTILE(cost_micros, 0.9) AS p90, PERCENTILE(cost_micros, 0.99) AS p99,"
@@ -57,6 +61,9 @@ public final class LumpsStudy extends Study {
 
   @Option(names = "--averages", description = "Judge an average, with its sum and its count.")
   private boolean averages;
+
+  @Option(names = "--ratios", description = "Judge ratios that are no averages.")
+  private boolean ratios;
 
   @Option(names = "--read", split = ",", description = "In percent. Default: ${DEFAULT-VALUE}.")
   private List<Integer> percentsRead = List.of(25);
@@ -90,16 +97,21 @@ public final class LumpsStudy extends Study {
     double spend;
     double clicks;
     double events;
+    double paid;
 
     void add(long event) {
       costs.add((double) PackedEvent.cost(event));
       spend += (double) PackedEvent.cost(event);
       events++;
+      paid += PackedEvent.cost(event) > 0 ? 1 : 0;
       clicks += PackedEvent.asClick(event) == event ? 1 : 0;
     }
 
     /** By measure. A percentile of no events is NaN. */
     double[] of(Query query) {
+      if (query.equals(RATIOS.queries().get(0))) {
+        return new double[] {spend, paid / events, spend / paid};
+      }
       if (!query.hasSketches()) {
         return query.equals(SUMS.queries().get(0))
             ? new double[] {spend, clicks}
@@ -145,7 +157,8 @@ public final class LumpsStudy extends Study {
 
   /** One job, from its start. Runs take turns at having one reader and several. */
   private final class Run {
-    private final Job job = percentiles ? PERCENTILES : averages ? AVERAGES : SUMS;
+    private final Job job =
+        percentiles ? PERCENTILES : averages ? AVERAGES : ratios ? RATIOS : SUMS;
     private final Query query = job.queries().get(0);
     private final ResultStore store = GatewayTotalsTrial.store(job);
     private final List<long[]> eventsByWindow = new ArrayList<>();

@@ -4,8 +4,11 @@ import dev.weir.lab.sim.model.PackedEvent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -14,15 +17,16 @@ import java.util.stream.Stream;
  *
  * @param lumps those of one window
  * @param ranges in which each partition of a window is sampled
+ * @param batchEvents the steady ones in each batch
  */
 record LumpyTraffic(
     String name,
     ToLongFunction<SplittableRandom> steady,
     Function<SplittableRandom, Stream<long[]>> lumps,
-    int ranges) {
+    int ranges,
+    int batchEvents) {
 
   static final int PARTITIONS = 4;
-  private static final int BATCH_EVENTS = 50;
 
   static final List<LumpyTraffic> ALL =
       List.of(
@@ -113,6 +117,11 @@ record LumpyTraffic(
               "free-batches-in-turn",
               r -> event(r.nextInt(40), 0, price(r)),
               r -> r.ints(12, 0, 40).mapToObj(n -> events(200, r, same -> event(n, 0, 0)))),
+          ownTimers("own-timers-free", r -> r.nextInt(40), 0),
+          ownTimers("own-timers-dearer", r -> r.nextInt(40), 4),
+          ownTimers("own-timers-uneven-free", LumpyTraffic::unevenCampaign, 0),
+          ownTimers("own-timers-uneven-dearer", LumpyTraffic::unevenCampaign, 4),
+          ownTimers("own-timers-uneven-dear", LumpyTraffic::unevenCampaign, 20),
           new LumpyTraffic(
               "dearer-batches",
               r -> event(0, 0, 2000 + r.nextInt(200)),
@@ -149,13 +158,52 @@ record LumpyTraffic(
     this(name, steady, lumps, 50);
   }
 
+  LumpyTraffic(
+      String name,
+      ToLongFunction<SplittableRandom> steady,
+      Function<SplittableRandom, Stream<long[]>> lumps,
+      int ranges) {
+    this(name, steady, lumps, ranges, 50);
+  }
+
   /** A window's steady events, by partition and batch. */
   long[][][] steadyBatches(SplittableRandom random) {
     long[][][] batches = new long[PARTITIONS][WindowPopulation.BATCHES][];
     for (long[][] partition : batches) {
-      Arrays.setAll(partition, batch -> events(BATCH_EVENTS, random, steady));
+      Arrays.setAll(partition, batch -> events(batchEvents, random, steady));
     }
     return batches;
+  }
+
+  /**
+   * Each campaign has a price of its own. In every other window or so it flushes a twentieth of a
+   * window's events, at so many times that price.
+   */
+  private static LumpyTraffic ownTimers(
+      String name, ToIntFunction<SplittableRandom> campaign, int times) {
+    int batchEvents = 500;
+    int flushed = PARTITIONS * WindowPopulation.BATCHES * batchEvents / 20;
+    return new LumpyTraffic(
+        name,
+        r -> atOwnPrice(campaign.applyAsInt(r), 1, r),
+        r ->
+            Stream.generate(() -> campaign.applyAsInt(r))
+                .limit(flushed)
+                .collect(Collectors.toMap(n -> n, n -> 1, Integer::sum, TreeMap::new))
+                .entrySet()
+                .stream()
+                .filter(due -> r.nextBoolean())
+                .map(due -> events(due.getValue(), r, same -> atOwnPrice(due.getKey(), times, r))),
+        20,
+        batchEvents);
+  }
+
+  private static long atOwnPrice(int campaign, int times, SplittableRandom random) {
+    return event(campaign, 0, (long) times * (1 + campaign % 5) * (500 + random.nextInt(200)));
+  }
+
+  private static int unevenCampaign(SplittableRandom random) {
+    return (int) Math.pow(100, random.nextDouble());
   }
 
   /** Each of the first campaigns spends in one go, in one of so many windows. */
