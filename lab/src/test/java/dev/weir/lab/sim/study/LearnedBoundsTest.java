@@ -301,16 +301,30 @@ class LearnedBoundsTest {
   @Test
   void theStrataOfAGroupAreAddedBlockByBlock() {
     use(SimulatedJobs.byCampaign(95));
-    // Each region's share of a block varies widely, but together they always fill it.
     Bound spend = null;
     for (int window = 0; window < 16; window++) { // Until no batch can be unmet.
-      read(0, block -> PackedEvent.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
-      spend = spend(publish().result(), 0);
+      spend = spendOfUnevenRegions();
+      // A block's worth is sent with 15 significant bits.
+      assertThat(spend.estimate()).isCloseTo(EVENTS * PRICE, withinPercentage(100 * 0x1p-15));
     }
 
-    // A block's worth is sent with 15 significant bits.
-    assertThat(spend.estimate()).isCloseTo(EVENTS * PRICE, withinPercentage(100 * 0x1p-15));
     assertThat(spend.isWithin(0.005)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-10, a first window that skips allows for batches not yet met",
+      withExceptions = AssertionError.class)
+  void theStrataOfAGroupAddUpToATightBoundInTheFirstWindow() {
+    use(SimulatedJobs.byCampaign(95));
+
+    assertThat(spendOfUnevenRegions().isWithin(0.005)).isTrue();
+  }
+
+  /** Each region's share of a block varies widely, but together they always fill it. */
+  private Bound spendOfUnevenRegions() {
+    read(0, block -> PackedEvent.withGroup(event(0, PRICE), 0, block * block % 7), block -> 0.2);
+    return spend(publish().result(), 0);
   }
 
   @Test

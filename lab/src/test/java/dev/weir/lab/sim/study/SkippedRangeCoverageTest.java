@@ -424,6 +424,19 @@ class SkippedRangeCoverageTest {
     assertThat(unflagged.answers()).isPositive();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-10, a first window that skips allows for batches not yet met",
+      withExceptions = AssertionError.class)
+  void thatRowIsNotFlaggedInTheFirstWindow() {
+    run(
+        new Bursts(1, 0, 1, 1, partition -> 0.3),
+        IMPRESSIONS,
+        (partition, inBurst) -> runOf(1000, 0));
+
+    assertThat(unflagged.answers()).isOne();
+  }
+
   /** The small campaigns have 1,200 events a window at home, and a flush in the hot partition. */
   private void runWithAFlushInEveryWindow(int strays, int inBatch) {
     AtomicInteger batches = new AtomicInteger();
