@@ -235,7 +235,7 @@ class BillsIT {
       new Impressions(site.input()).send(producer, 100, 1);
       long toMs = System.currentTimeMillis() + 1;
       site.startNode("--roles", "reader,merger");
-      site.awaitWindowsPast(toMs);
+      site.awaitBacklogAndWindowsPast(toMs);
 
       assertThat(site.run("bill", "--from", fromMs, "--to", toMs))
           .contains("Reading the input", "\"c0\"");

@@ -39,7 +39,7 @@ class FirstWindowIT {
           .atMost(Site.PATIENCE)
           .until(() -> System.currentTimeMillis() > sentMs + Site.WINDOW_MS);
       node.signal("CONT");
-      List<WindowSummary> windows = site.awaitWindowsPast(sentMs);
+      List<WindowSummary> windows = site.awaitBacklogAndWindowsPast(sentMs);
 
       assertThat(windows).allMatch(window -> window.windowStart() > waitingMs);
       assertThat(Impressions.total(site.results(site.topics().results()), "spend"))
@@ -103,6 +103,10 @@ class FirstWindowIT {
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
       site.awaitWindows(
           windows -> windows.stream().filter(its -> its.query().equals("plain")).count() > 1);
+      // After a slow start, the oldest window comes last.
+      site.awaitWindows(
+          windows ->
+              windows.stream().anyMatch(its -> its.query().equals("plain") && its.events() > 0));
 
       assertThat(Impressions.total(site.results(site.topics().results()), "sales")).isEqualTo(10);
     }

@@ -59,7 +59,7 @@ class ForgedBatchesIT {
       long endMs = nextWindow(site);
 
       site.startNode("--exact", "--roles", "reader,merger", "--start", firstMs);
-      List<WindowSummary> windows = site.awaitWindowsPast(endMs);
+      List<WindowSummary> windows = site.awaitBacklogAndWindowsPast(endMs);
 
       assertThat(windows).noneMatch(window -> window.reasons().contains("missing_input"));
       assertThat(Impressions.total(site.results(site.topics().results()), "impressions"))
@@ -86,7 +86,7 @@ class ForgedBatchesIT {
       long idleMs = nextWindow(site);
 
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
-      List<WindowSummary> windows = site.awaitWindowsPast(idleMs);
+      List<WindowSummary> windows = site.awaitBacklogAndWindowsPast(idleMs);
 
       assertThat(windows).anyMatch(window -> window.reasons().contains("invalid_input"));
       assertThat(BillsIT.billed(site, idleMs)).isZero();
@@ -127,7 +127,7 @@ class ForgedBatchesIT {
         producer.send(new ProducerRecord<>(site.input(), value)).get();
       }
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
-      site.awaitWindowsPast(System.currentTimeMillis());
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
 
       assertThat(Impressions.total(site.results(site.topics().results()), "spend")).isEqualTo(7);
       site.verify("--no-bill");
@@ -154,7 +154,7 @@ class ForgedBatchesIT {
       site.createInput(1, "LogAppendTime");
       forge(site, true, FALSE_LENGTH, (byte) 0);
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
-      site.awaitWindowsPast(System.currentTimeMillis());
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
 
       site.verify();
     }
@@ -173,7 +173,7 @@ class ForgedBatchesIT {
       site.createInput(1, "LogAppendTime");
       send(site, batch);
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
-      site.awaitWindowsPast(System.currentTimeMillis());
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
 
       site.verify("--no-bill");
     }
@@ -192,7 +192,7 @@ class ForgedBatchesIT {
       forge(site, true, FALSE_LENGTH, (byte) 0);
       counted.send(producer, 100, 1);
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
-      site.awaitWindowsPast(System.currentTimeMillis());
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
 
       site.verify();
     }

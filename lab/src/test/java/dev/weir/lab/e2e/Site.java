@@ -10,6 +10,7 @@ import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -231,7 +232,7 @@ final class Site implements AutoCloseable {
     }
   }
 
-  /** Waits until the first window after a time, and every window before it, is published. */
+  /** Waits until a window after a time is published, and the published ones have no gap. */
   List<WindowSummary> awaitWindowsPast(long timeMs) {
     return awaitWindows(
         windows -> {
@@ -240,6 +241,14 @@ final class Site implements AutoCloseable {
           return starts.getMax() > timeMs
               && starts.getCount() > (starts.getMax() - starts.getMin()) / WINDOW_MS;
         });
+  }
+
+  /** The same back to the first window of a plain job, which a backlog may publish last. */
+  List<WindowSummary> awaitBacklogAndWindowsPast(long timeMs) {
+    awaitWindows(windows -> !windows.isEmpty());
+    long firstMs = JobHistory.read(kafka, topics()).orElseThrow().first().firstWindowMs();
+    awaitWindows(windows -> windows.stream().anyMatch(window -> window.windowStart() <= firstMs));
+    return awaitWindowsPast(timeMs);
   }
 
   @Override

@@ -141,7 +141,7 @@ class UncertainCutsIT {
       send(producer, site, 10, firstMs);
       send(producer, site, 10, firstMs + Site.WINDOW_MS);
       ChildProcess node = site.startNode("--start", firstMs);
-      site.awaitWindowsPast(System.currentTimeMillis());
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
       node.kill();
       long missedMs = nextBoundaryMs();
       Wait.untilTime(missedMs + Site.WINDOW_MS);
@@ -166,7 +166,7 @@ class UncertainCutsIT {
       send(producer, site, 100, sentMs - 60_000);
       Wait.untilTime(nextBoundaryMs() + Site.WINDOW_MS);
       site.startNode("--start", sentMs);
-      site.awaitWindowsPast(sentMs);
+      site.awaitBacklogAndWindowsPast(sentMs);
 
       assertHasRoomFor(100, site, sentMs);
     }
