@@ -13,6 +13,7 @@ import dev.weir.core.recount.StragglerNotice;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.probe.TopicLeadersProbe;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.PowerCutEmulator;
 import dev.weir.lab.faults.rig.SkewableHostClock;
@@ -147,6 +148,7 @@ class LostInputIT {
     cluster.brokers().get(2).clock().shift(-2.5 * WINDOW_MS / 1e3);
     send(0, 400);
     awaitExactWindowAfter(Math.max(System.currentTimeMillis(), results.firstKey() + 3 * WINDOW_MS));
+    awaitThreeExactWindows();
 
     try (Admin admin = cluster.kafka().admin()) {
       var onSlowBroker = NewPartitions.increaseTo(2, List.of(List.of(2, 0)));
@@ -158,12 +160,14 @@ class LostInputIT {
     assertStragglersShow(stampedMs);
 
     awaitExactWindowAfter(System.currentTimeMillis() + WINDOW_MS);
+    awaitThreeExactWindows();
     node.stop();
     long stoppedMs = System.currentTimeMillis();
-    cluster.brokers().get(0).clock().shift(-2.5 * WINDOW_MS / 1e3);
+    SkewableHostClock clock = leadersClock();
+    clock.shift(-2.5 * WINDOW_MS / 1e3);
     Wait.millis(2000); // The broker looks at its clock's setting once a second.
     assertThat(isExact(results.get(windowOf(send(0, 100))))).isTrue();
-    cluster.brokers().get(0).clock().shift(0);
+    clock.shift(0);
     node.start();
     assertStragglersShow(stoppedMs - WINDOW_MS);
   }
@@ -258,12 +262,25 @@ class LostInputIT {
 
   /** Puts the leader's clock back to a time for one batch, and gives the window of its stamp. */
   private long sendStampedAbout(long timeMs) {
-    SkewableHostClock clock = cluster.brokers().get(0).clock();
+    SkewableHostClock clock = leadersClock();
     clock.shift((double) (timeMs - System.currentTimeMillis()) / 1e3);
     Wait.millis(2000); // The broker looks at its clock's setting once a second.
     long stampMs = send(0, 100);
     clock.shift(0);
     return windowOf(stampMs);
+  }
+
+  /** The first replica loses the lead for a while if it stalls for two seconds. */
+  private SkewableHostClock leadersClock() {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                TopicLeadersProbe.await(cluster.kafka(), INPUT)
+                    .leaderOf(0)
+                    .filter(leader -> leader.id() == 0)
+                    .isPresent());
+    return cluster.brokers().get(0).clock();
   }
 
   private void awaitOpenTotal(long firstMs, long lastMs) {
@@ -389,6 +406,19 @@ class LostInputIT {
         .atMost(PATIENCE)
         .until(() -> results.tailMap(timeMs).values().stream().anyMatch(LostInputIT::isExact));
     return results.lastKey();
+  }
+
+  /** They are the latest, so a clock that is 2.5 windows behind stamps into one of them. */
+  private void awaitThreeExactWindows() {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                LongStream.iterate(results.lastKey(), windowMs -> windowMs - WINDOW_MS)
+                    .limit(3)
+                    .allMatch(
+                        windowMs ->
+                            results.containsKey(windowMs) && isExact(results.get(windowMs))));
   }
 
   private static boolean isExact(JsonNode window) {
