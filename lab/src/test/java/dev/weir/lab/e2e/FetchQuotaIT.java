@@ -73,9 +73,10 @@ class FetchQuotaIT {
         Admin admin = site.kafka().admin()) {
       var unused = learnAQuota(site, admin, "LogAppendTime", "");
 
-      var windows = site.awaitWindowsPast(System.currentTimeMillis() + 7 * Site.WINDOW_MS);
+      // A few in a row can be in time by luck.
+      var windows = site.awaitWindowsPast(System.currentTimeMillis() + 17 * Site.WINDOW_MS);
 
-      assertThat(windows.subList(windows.size() - 5, windows.size()))
+      assertThat(windows.subList(windows.size() - 15, windows.size()))
           .allMatch(FetchQuotaIT::isShedInTime);
     }
   }
