@@ -16,6 +16,7 @@ class RemovedJobIT {
       ChildProcess gateway = site.startNode("--roles", "gateway");
       ChildProcess worker = site.startNode("--roles", "reader,merger");
       site.awaitWindows(windows -> !windows.isEmpty());
+      await().atMost(Site.PATIENCE).until(() -> gateway.output().contains("is running"));
       worker.stop(Site.PATIENCE);
 
       await()
