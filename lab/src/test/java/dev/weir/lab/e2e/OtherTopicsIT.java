@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Random;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -208,6 +209,7 @@ class OtherTopicsIT {
   }
 
   @Test
+  @Tag("real-deadline")
   void sampledWindowsAreVerifiedRecountedAndReplayed() throws Exception {
     try (Site site = new Site(folder, "2s", ORDERS);
         var producer = Impressions.producer(Map.of("batch.size", 1 << 16))) {

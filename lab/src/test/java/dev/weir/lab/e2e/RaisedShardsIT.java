@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +43,7 @@ class RaisedShardsIT {
   @TempDir private Path folder;
 
   @Test
+  @Tag("real-deadline")
   void resultsRecountsTotalsAndExportsGoOnThroughIt() throws Exception {
     try (Site site = new Site(folder, "30s", JOB)) {
       site.createInput(2, "LogAppendTime");

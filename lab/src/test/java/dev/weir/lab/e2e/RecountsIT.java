@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,7 @@ class RecountsIT {
 
   /** With room for two labels, live breakdowns are sampled however fast the machine is. */
   @Test
+  @Tag("real-deadline")
   void sampledWindowsAreRecountedOnceEvenIfTheirLedgerIsLost() throws Exception {
     String job =
         Files.readString(InstallDirectory.path().resolve("examples/pacing-breakdown.yaml"))
