@@ -148,3 +148,10 @@ Two tests failed on a machine at a load of 140 to 190. The reviewer replaced the
 |---|---|---|
 | `BrokerClientTest.eachNewConnectionToABrokerIsCounted` | That no handshake takes a second, after which it is rightly made again | Each of two rounds must add exactly one connection. A round slow enough for that timeout is not counted |
 | `SketchesIT` | That a window with a `sketched` row is never recounted. The failing one had three such rows of four, so presumably its other shard missed input | A recounted window must have a row that is not `sketched`, or a shard that missed input |
+
+## Two more that were eased, and restored
+
+| Test | What had changed | Now |
+|---|---|---|
+| `SlowEventTest` | A limit of a second became a ratio of CPU times. The test of progress reached only the new automaton | The limit is back, in `SlowEventIT`, on cores of its own. Backtracking and RE2/J each have a test of progress, which fails if they note none |
+| `PartitionCountIT` | It compared topic ids itself, so one assertion could not fail | It calls the merger's rule, and fails if that ignores the id |
