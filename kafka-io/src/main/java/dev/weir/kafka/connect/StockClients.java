@@ -17,7 +17,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicListing;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.AbstractCoordinator;
+import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
 import org.apache.kafka.clients.consumer.internals.GroupCoordinatorNode;
+import org.apache.kafka.clients.consumer.internals.Heartbeat;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.Cluster;
@@ -93,11 +95,17 @@ public final class StockClients {
       var leave =
           AbstractCoordinator.class.getDeclaredMethod("markCoordinatorUnknown", String.class);
       leave.setAccessible(true);
+      var renewSession = Heartbeat.class.getDeclaredMethod("resetSessionTimeout");
+      renewSession.setAccessible(true);
       Node proven = new GroupCoordinatorNode(broker.id(), broker.host(), broker.port());
       synchronized (membership) {
         if (!proven.equals(believed.get(membership))) {
           leave.invoke(membership, "most brokers name another");
           believed.set(membership, proven);
+          // As Kafka does. It cannot leave a coordinator to which it has never tried to connect.
+          ((ConsumerNetworkClient) field(AbstractCoordinator.class, "client").get(membership))
+              .tryConnect(proven);
+          renewSession.invoke(field(AbstractCoordinator.class, "heartbeat").get(membership));
         }
       }
     } catch (ReflectiveOperationException e) {

@@ -151,7 +151,7 @@ public final class BatchFollower implements AutoCloseable {
       doubtedMs = nowMs;
       brokers.refresh();
     }
-    brokers.poll(timeoutMs);
+    brokers.pollAll(timeoutMs);
   }
 
   /**

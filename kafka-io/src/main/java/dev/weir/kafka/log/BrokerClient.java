@@ -131,6 +131,9 @@ public final class BrokerClient implements AutoCloseable {
   private long doubtedMs;
   private int leadersVersion = -1;
 
+  /** The requests sent and the answers taken. */
+  private long moves;
+
   public BrokerClient(KafkaSettings kafka, String topic) {
     this(kafka, InputPartitions.of(topic));
   }
@@ -466,6 +469,19 @@ public final class BrokerClient implements AutoCloseable {
     recycle();
   }
 
+  /**
+   * Polls, and goes on without waiting until nothing moves. One poll sends each broker one request
+   * and takes one answer, so requests pile up for an owner that adds more than that between polls.
+   */
+  public void pollAll(long timeoutMs) {
+    long before = moves;
+    poll(timeoutMs);
+    while (moves != before) {
+      before = moves;
+      poll(0);
+    }
+  }
+
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   public void exchange(long timeoutMs) {
     deferred.removeIf(BooleanSupplier::getAsBoolean);
@@ -476,6 +492,7 @@ public final class BrokerClient implements AutoCloseable {
     long nowMs = time.hiResClockMs();
     connections.connected().forEach(id -> connectionsMade.merge(id, 1, Integer::sum));
     owing.values().forEach(next -> next.polledFor(nowMs - beganMs));
+    moves += responses.size();
     for (ClientResponse response : responses) {
       Call call = inFlight.remove(response.requestHeader().correlationId());
       handled = owing.replace(response.destination(), new Arriving(nowMs));
@@ -591,6 +608,7 @@ public final class BrokerClient implements AutoCloseable {
         inFlight.put(request.correlationId(), call);
         owing.putIfAbsent(broker.idString(), new Arriving(time.hiResClockMs()));
         client.send(request, nowMs);
+        moves++;
         if (calls.isEmpty()) {
           waiting.remove(broker);
         }

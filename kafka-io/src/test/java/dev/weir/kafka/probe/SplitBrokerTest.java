@@ -11,6 +11,7 @@ import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.connect.StockClients;
 import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.follow.BlockingBatchFetcher;
 import dev.weir.kafka.follow.RecordSink;
@@ -21,6 +22,7 @@ import dev.weir.kafka.log.WindowStartLocator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -408,6 +410,44 @@ class SplitBrokerTest extends ThreeStubBrokers {
                 member.commitSync(offsets);
                 assertThat(brokers.get(1).commits).hasPositiveValue();
               });
+    }
+  }
+
+  @Test
+  void aMemberCanLeaveACoordinatorBeforeItHasAskedItAnything() {
+    var offsets = Map.of(new TopicPartition(TOPIC, 0), new OffsetAndMetadata(1));
+    try (var member = kafka.consumer(Map.of("group.id", "readers"))) {
+      member.commitSync(offsets);
+
+      StockClients.coordinateAt(member, brokers.get(1).node);
+      StockClients.coordinateAt(member, brokers.get(2).node);
+      member.commitSync(offsets);
+
+      assertThat(brokers.get(2).commits).hasPositiveValue();
+    }
+  }
+
+  @Test
+  void aFollowerThatIsPolledSeldomIsNotStarvedByItsProofs() throws InterruptedException {
+    brokers.forEach(broker -> broker.fetchError = Errors.NONE);
+    try (var follower = new BatchFollower(kafka, TOPIC, new long[] {10}, (batch, any) -> {})) {
+      await()
+          .pollInSameThread()
+          .atMost(LONG)
+          .untilAsserted(
+              () -> {
+                follower.poll(any -> true, BatchFollower.WAIT_MS);
+                assertThat(follower.completeAsOfMs()).isPositive();
+              });
+
+      Set<Long> readsToTheEnd = new HashSet<>();
+      for (int poll = 0; poll < 12; poll++) {
+        Thread.sleep(1100); // So that each poll starts a proof.
+        follower.poll(any -> true, 0);
+        readsToTheEnd.add(follower.completeAsOfMs());
+      }
+
+      assertThat(readsToTheEnd).as("a fetch takes at most two polls").hasSizeGreaterThan(5);
     }
   }
 
