@@ -6,7 +6,9 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,19 +33,21 @@ record AuthorizedGroupFilter(
     GroupFilter filter =
         access.readsEveryGroup() ? GroupFilter.ALL : GroupFilter.ALL.hidingUnlisted();
     for (int position = 0; position < fields.size(); position++) {
-      String name = fields.get(position).name();
-      Set<String> granted = access.only().get(name);
-      List<String> asked = params.field(name);
-      if (granted != null && !granted.containsAll(asked)) {
+      Field field = fields.get(position);
+      String name = field.name();
+      Optional<List<String>> granted =
+          Optional.ofNullable(access.only().get(name))
+              .map(values -> values.stream().flatMap(v -> matches(field, v)).toList());
+      List<String> asked = params.field(name).stream().flatMap(v -> meanings(field, v)).toList();
+      if (granted.isPresent() && !new HashSet<>(granted.get()).containsAll(asked)) {
         throw ApiError.forbidden(
             "Your token does not cover that %s. Leave it out to get those that it does."
                 .formatted(name));
       }
       if (!asked.isEmpty()) {
-        Field field = fields.get(position);
-        filter = filter.and(position, asked.stream().flatMap(v -> meanings(field, v)).toList());
-      } else if (granted != null) {
-        filter = filter.and(position, granted);
+        filter = filter.and(position, asked);
+      } else if (granted.isPresent()) {
+        filter = filter.and(position, granted.get());
       }
     }
     params.rejectRest();
@@ -58,6 +62,10 @@ record AuthorizedGroupFilter(
     if (field.type() == Field.Type.TIMESTAMP && !value.matches("([-+]?[0-9]+)?")) {
       throw ApiError.badRequest("Write '" + field.name() + "' in milliseconds since 1970.");
     }
+    return matches(field, value);
+  }
+
+  private static Stream<String> matches(Field field, String value) {
     return value.isEmpty() ? Stream.of(null, "") : Stream.of(canonical(field, value));
   }
 

@@ -22,7 +22,10 @@ final class QueryParameters {
   private final Set<String> understood = new LinkedHashSet<>();
 
   QueryParameters(Request request) {
-    String query = request.getHttpURI().getQuery();
+    this(request.getHttpURI().getQuery());
+  }
+
+  QueryParameters(String query) {
     if (query == null) {
       return;
     }
