@@ -62,6 +62,43 @@ class RespeltQueryTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
+      textBlock =
+          """
+          path: after.net   | path: after.gross              | false
+          path: after.net   | path: after.net, null_if: [0]  | false
+          path: after.owner | path: after.agency             | false
+          path: after.id    | path: after.code               | false
+          path: after.note  | path: after.memo               | true
+          max: 9            | max: 99                        | true
+          """)
+  void aFollowedColumnMeansWhatItReads(String before, String after, boolean isSame) {
+    String job =
+        """
+        topic: e
+        fields: {c: {type: text}}
+        tables:
+          t:
+            topic: prices
+            columns:
+              id: {type: text, path: after.id}
+              price: {type: integer, min: 0, max: 9, path: after.net}
+              owner: {type: text, path: after.owner}
+              note: {type: text, path: after.note}
+        queries:
+          first:
+            sql: SELECT COUNT(*) FROM e GROUP BY TUMBLE(INTERVAL '5' SECOND)
+          q:
+            sql: SELECT owner, SUM(price) FROM e JOIN t ON c = id GROUP BY TUMBLE(INTERVAL '5' SECOND), owner
+        """;
+
+    QueryMeaning changed = meaning(JobFile.parse(job.replace(before, after)));
+
+    assertThat(changed.equals(meaning(JobFile.parse(job)))).isEqualTo(isSame);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
       quoteCharacter = '~',
       textBlock =
           """

@@ -46,6 +46,11 @@ public interface FieldFormula {
     return Optional.empty();
   }
 
+  /** How it reads the records of a table, so far as the names of its columns do not say. */
+  default String reading() {
+    return "";
+  }
+
   /** False only if it is known to have a value for every event. */
   default boolean mayFail() {
     return true;

@@ -106,7 +106,8 @@ record FieldMeanings(Job job, List<Integer> sources) {
                   field.legalNulls()),
           field);
     }
-    List<Integer> inputs = field.computation().get().formula().inputs();
+    FieldFormula formula = field.computation().get().formula();
+    List<Integer> inputs = formula.inputs();
     String pairs =
         IntStream.range(0, inputs.size())
             .mapToObj(
@@ -117,7 +118,7 @@ record FieldMeanings(Job job, List<Integer> sources) {
                         + ")")
             .sorted()
             .collect(joining());
-    return typed(field.name() + pairs, field);
+    return typed(field.name() + formula.reading() + pairs, field);
   }
 
   private static String typed(String what, Field field) {

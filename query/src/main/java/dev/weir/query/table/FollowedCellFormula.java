@@ -36,6 +36,11 @@ public record FollowedCellFormula(
   }
 
   @Override
+  public String reading() {
+    return table.readingOf(column);
+  }
+
+  @Override
   public FieldFormula inPane(long startMs, Map<Object, Object> shared) {
     return new FollowedCellFormula(table, rowField, column, outer, (TableRows) shared.get(table));
   }

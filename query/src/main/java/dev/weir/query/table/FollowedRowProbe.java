@@ -4,6 +4,7 @@ import dev.weir.core.job.FieldFormula;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The version of a followed table's row that an event matches, or null. It fails instead of giving
@@ -39,6 +40,11 @@ public record FollowedRowProbe(
   FollowedRowProbe among(TableRows found, long startMs) {
     return new FollowedRowProbe(
         table, inputs, scales, found, startMs, found.hasRowOfUnknownKey(startMs));
+  }
+
+  @Override
+  public String reading() {
+    return table.keyColumns().stream().map(table::readingOf).sorted().collect(Collectors.joining());
   }
 
   @Override

@@ -116,6 +116,20 @@ public record FollowedTable(
     return columns.stream().map(FollowedTable::meaning).toList().indexOf(meaning(other));
   }
 
+  /** Empty for a column that is read plainly by its name, as those of a fixed table are. */
+  String readingOf(int index) {
+    Field column = columns.get(index);
+    FieldReading how = column.reading();
+    var own = List.of(column.path(), how.unit(), how.zone().normalized(), column.legalNulls());
+    var plain =
+        List.of(
+            List.of(column.name()),
+            FieldReading.USUAL.unit(),
+            FieldReading.USUAL.zone(),
+            List.of());
+    return own.equals(plain) ? "" : column.name() + own;
+  }
+
   private static String meaning(Field column) {
     FieldReading how = column.reading();
     return List.of(
