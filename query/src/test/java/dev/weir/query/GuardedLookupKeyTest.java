@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lookup's key that cannot be computed makes an event invalid, unless WHERE leaves that out. */
 class GuardedLookupKeyTest {
@@ -64,5 +66,13 @@ class GuardedLookupKeyTest {
         Decoders.of(job).decode(padded, 0, EVENT.length, new Event(job.fields().size()));
 
     assertThat(problem == null).as(problem).isEqualTo(isValid);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: GUARD-1, a condition that could itself fail guards no lookup's key",
+      withExceptions = AssertionError.class)
+  void soItIsIfTheConditionCouldHaveFailedAndDidNot() {
+    aKeyIsNeededOnlyForEventsThatCanPass("", "10 / CHAR_LENGTH(kind) = 5", true);
   }
 }

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FastClockIT {
   @Test
@@ -28,11 +29,7 @@ class FastClockIT {
     assumeTrue(SkewableHostClock.isPossible(), "libfaketime is not installed");
     try (var job = new WatchedJob(folder, 3, true);
         Admin admin = job.cluster.kafka().admin()) {
-      var status = new NewTopic(new TopicNames("weir").status(), Map.of(0, List.of(1)));
-      admin
-          .createTopics(List.of(status.configs(Map.of("message.timestamp.type", "LogAppendTime"))))
-          .all()
-          .get();
+      putStatusOnBrokerOne(admin);
 
       advance(job.cluster.brokers().get(1));
       assertThat(aheadMs(job, admin)).isCloseTo(0, within(10_000L));
@@ -42,6 +39,30 @@ class FastClockIT {
           .as("once most brokers agree")
           .isCloseTo(40_000, within(10_000L));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: CLOCK-1, one broker is believed if the node's clock has its error",
+      withExceptions = AssertionError.class)
+  void norFromOneThatIsAsSlowAsItsOwnMachine(@TempDir Path folder) throws Exception {
+    assumeTrue(SkewableHostClock.isPossible(), "libfaketime is not installed");
+    try (var job = new WatchedJob(folder, 3, true);
+        Admin admin = job.cluster.kafka().admin()) {
+      putStatusOnBrokerOne(admin);
+
+      advance(job.cluster.brokers().get(0));
+      advance(job.cluster.brokers().get(2));
+      assertThat(aheadMs(job, admin)).isCloseTo(40_000, within(10_000L));
+    }
+  }
+
+  private static void putStatusOnBrokerOne(Admin admin) throws Exception {
+    var status = new NewTopic(new TopicNames("weir").status(), Map.of(0, List.of(1)));
+    admin
+        .createTopics(List.of(status.configs(Map.of("message.timestamp.type", "LogAppendTime"))))
+        .all()
+        .get();
   }
 
   private static void advance(FaultableHost broker) {

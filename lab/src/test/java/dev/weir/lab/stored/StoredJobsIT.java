@@ -1,6 +1,7 @@
 package dev.weir.lab.stored;
 
 import static dev.weir.lab.stored.StoredJob.succeed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -9,17 +10,23 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.table.MisreadSearch;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.stored.StoredJob.Answer;
 import dev.weir.lab.stored.StoredJob.Answers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -31,6 +38,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What earlier builds stored opens whole. Each fixture is a broker's disk, from {@link
@@ -145,6 +153,63 @@ class StoredJobsIT {
       ChildProcess refused = job.weir("bill", range);
       assertThat(refused.awaitExit(StoredJob.PATIENCE)).isOne();
       assertThat(refused.output()).contains("Some rows that drafts had");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: STORED-1, a table that is too large to check is believed",
+      withExceptions = AssertionError.class)
+  void soItIsIfItsTableDoesNotFitInTheRoomForTheCheck() throws Exception {
+    withMisreadTablesAndNoNode(
+        job -> {
+          var kafka = job.kafka().settings();
+          JobHistory history = JobHistory.read(kafka, new TopicNames("weir")).orElseThrow();
+
+          var search = new MisreadSearch(kafka, history, /* roomBytes= */ 1);
+          assertThat(search.find(history.versions(), "misjoined"::equals)).isNotEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: STORED-8, an export believes rows that no node has yet checked",
+      withExceptions = AssertionError.class)
+  void soItIsByAnExportThatStartsBeforeAnyNode() throws Exception {
+    withMisreadTablesAndNoNode(
+        job -> {
+          try (ChildProcess export = job.weir("export", "--query=misjoined")) {
+            String first =
+                await()
+                    .atMost(StoredJob.PATIENCE)
+                    .ignoreExceptions()
+                    .until(() -> firstRowExported(job), Optional::isPresent)
+                    .orElseThrow();
+
+            assertThat(first).as(export::output).contains("misread");
+          }
+        });
+  }
+
+  private static Optional<String> firstRowExported(StoredJob job) {
+    List<String> rows = new ArrayList<>();
+    try (var reader = new TopicReader(job.kafka().settings())) {
+      reader.readAll(
+          "weir.rows.misjoined", RecordSink.of(row -> rows.add(new String(row.value(), UTF_8))));
+    }
+    return rows.stream().filter(row -> row.contains("\"kind\":\"row\"")).findFirst();
+  }
+
+  private void withMisreadTablesAndNoNode(Consumer<StoredJob> check) throws Exception {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-4-tables");
+    Answers then =
+        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
+    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
+      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+      job.startKafka();
+      check.accept(job);
     }
   }
 

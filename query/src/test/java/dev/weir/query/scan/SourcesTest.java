@@ -58,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs with several sources, from bytes to results. Each source has one partition. */
 class SourcesTest {
@@ -262,7 +263,27 @@ class SourcesTest {
 
   @Test
   void aComposedWindowTooTakesNoAllowanceForASourceThatCannotAddToAMeasure() {
-    Job job = job(PACING.replace(WINDOW, "HOP(INTERVAL '10' SECOND, INTERVAL '20' SECOND)"));
+    List<Bound> ofA = composedWithAPaneOfClicksLost(PACING);
+
+    assertThat(ofA.subList(0, 2)).containsExactly(Bound.exact(80), Bound.exact(4));
+    assertThat(ofA.get(2).low()).isEqualTo(1);
+    assertThat(ofA.get(2).high()).isInfinite();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-60, a composed extreme is opened by a source that cannot add to it",
+      withExceptions = AssertionError.class)
+  void norForOneThatCannotAddToAnExtreme() {
+    String sql =
+        "SELECT g, MAX(cost) AS most FROM (SELECT g, cost FROM wins UNION ALL SELECT g, CAST(NULL AS BIGINT) FROM clicks) GROUP BY g, "
+            + WINDOW;
+
+    assertThat(composedWithAPaneOfClicksLost(sql)).containsExactly(Bound.exact(30));
+  }
+
+  private List<Bound> composedWithAPaneOfClicksLost(String sql) {
+    Job job = job(sql.replace(WINDOW, "HOP(INTERVAL '10' SECOND, INTERVAL '20' SECOND)"));
     CompiledJob compiled = new CompiledJob(job);
     Composer composer = new Composer(compiled, 1, 0);
     List<ComposedWindow> windows = new ArrayList<>();
@@ -277,9 +298,7 @@ class SourcesTest {
     Result.Row ofA =
         both.rows().stream().filter(row -> row.group().contains("a")).findAny().orElseThrow();
     assertThat(both.reasons()).contains(Result.Reason.MISSING_INPUT);
-    assertThat(ofA.measures().subList(0, 2)).containsExactly(Bound.exact(80), Bound.exact(4));
-    assertThat(ofA.measures().get(2).low()).isEqualTo(1);
-    assertThat(ofA.measures().get(2).high()).isInfinite();
+    return ofA.measures();
   }
 
   @Test
