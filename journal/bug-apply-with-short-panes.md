@@ -14,3 +14,6 @@ Seen in an independent check of a record of clients' requests.
 If the command dies in such an attempt, results wait for that long.
 
 **Test.** `SlowChangerIT` shows the first cause. The second was found by reading, and the third in stack traces from `lab/promises/check split-arrival`. Their tests are `JobChangerTest.rivalsSpread…` and `DeposedCoordinatorTest`.
+
+**What is left.** The command can take over a minute in a split, and gives up after 20 attempts on cores so crowded that none fits in 16 s. It then says to run it again.
+That has no test. What remains is a duration, which depends on the host and on random waits. A test that held every attempt past 16 s would demand that results wait for longer, which is no fix.

@@ -13,3 +13,5 @@ Found by reading, after an independent trial of slow links.
 **What is left.** Cutting by timestamps takes many round trips. In one run at 1.1 s, the first such cut came 32 s after its boundary, so results missed input until their recounts.
 
 **Test.** `SplitBrokerTest.aCutterLearnsToWait…`.
+
+What is left has no test. The cuts are right and only slow, so a test could assert nothing but a speed. Demanding whole results would not do: at 1.1 s, reading an end and saving its cut already take longer than the default deadline.

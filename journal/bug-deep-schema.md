@@ -16,3 +16,5 @@ caught, and the schema cannot be read. Near the limit two processes may disagree
 for over five minutes. A test in `AvroReaderTest` that is expected to fail counts the bytes allocated: 80 times as many for a chain ten times as long.
 
 **Test.** `ProtoFileParserTest.aSchemaThatWouldOverflowTheStackIsRefused` and `AvroReaderTest`.
+
+**Since then.** Such a chain is refused, which ended QUERY-21 (`AvroReaderTest.aChainOfRecords…`).

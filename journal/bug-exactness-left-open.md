@@ -10,6 +10,7 @@ An audit of the limits that the documents stated listed these. None is fixed. Th
 | J-23: totals before format 5 are not judged by group | Those results name no unused event's group. Charging each group with all of them would let one junk record degrade every small group's past, at the upgrade. Bills read the input instead |
 | J-75, J-64: old totals turn degraded, and a bill from results alone may be refused needlessly | Results date late events only roughly, and before format 4 not at all. While the input lasts, `bill` reads it before it refuses, and so agrees with `recount` |
 | J-78: a first window has no bill if all older events have expired | A log whose deleted records were in that window answers every request as one whose were older does |
+| J-26: under `acks=1`, a change of leader loses events unflagged | No reader could see them, and a batch does not say which `acks` its producer used. Only doubting every change of leader holds for both, which would stop bills at each rolling restart |
 | J-18: a node from before format 3 publishes into a later job | Its code is released, and its records name no job |
 
 ## A fix needs a new stored format

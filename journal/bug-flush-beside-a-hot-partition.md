@@ -49,3 +49,5 @@ That needs a new field in decisions, and room in the ledger.
 
 **Tests.** In `SkippedRangeCoverageTest`: `aLargeFlushOfStraysToAHotPartitionIsCovered`, `aSmallFlushOfStraysAsEachWindowBeginsIsCovered`, `aRunOfEveryGroupsStraysInEveryWindowIsCovered`, and for the cost
 `steadyStraysAreNotTakenForAFlush`, `campaignsThatAllMoveOnceAreNotFlagged` and `aFlushThatHasStoppedIsForgotten`. `aFlushOfAFewGroupsStraysIsCovered` and `aFlushBesideSteadyStraysIsCovered` are expected to fail. `LearnedBoundsTest.aFlushIsRememberedByAMergerThatStartsFromTheLedger`.
+
+**Since then.** BOUNDS-15 was fixed by [remembering strays by stratum](strays-by-stratum.md).

@@ -9,3 +9,5 @@ Found by an audit of the limits that the documents stated.
 **Fix.** It now carries the reason together with the answers that were spared. The reason holds for the queries that have none. An older build applies it to all, as before.
 
 **Tests.** `SourcesIT.soItDoesIfTheQueriesAreComposed`.
+
+**What is left.** In a result, a composed `MIN` or `MAX` is opened by an uncounted loss even in a source that cannot add to it. `SourcesTest.norForOneThatCannotAddToAnExtreme` is expected to fail.

@@ -11,3 +11,5 @@ Found by an independent trial of SQL and tables.
 **Cost.** A replay flags a composed window by the marks of today, which may have come or been answered since. An export sees the marks that existed when it started.
 
 **Tests.** `MisreadResultsTest.aMarkHolds…`, `ChangedJobTest.soItDoesFromTheWindows…` and `ResultFlattenerTest.aMisreadWindow…`.
+
+`StoredJobsIT.soItIsByAnExport…`, which starts before there is any mark, is expected to fail.

@@ -16,3 +16,5 @@ A gateway that is rolled back to a build without `late` records passes over them
 **Cost.** None.
 
 **Tests.** `SavedSumsTest.anOlderBuildsOpenWindowIsCountedOnceItsResultHasBeenReadAgain`, and one beside it that is expected to fail.
+
+**Since then.** [Counting unused events](unused-events.md) ended what was left.

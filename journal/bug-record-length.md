@@ -29,8 +29,8 @@ Only there does it rely on the engine's fetcher. If the broker's search by time 
 The price is that it fetches all input twice and unpacks it three times, which was not timed.
 
 **Cost.** A few comparisons for each record, not measured. Valid events beyond the limit are now invalid, and an
-older window that had any no longer replays. `weir init` also reads with a stock consumer, and fails if such a
-batch is among the latest.
+older window that had any no longer replays. `weir init` reads with a stock consumer, and passes over a
+malformed batch.
 
 **Tests.** `FetcherTest`: `aFalseRecordLength…`, `recordsBeyondWhatABatchMayUnpackTo…`, and the seeded fuzzer
 `aBatchOfAnyBytes…` (`-Dweir.fuzz=TRIALS`). `CutInputLogTest.theClockIsHeeded…`. `ForgedBatchesIT`.

@@ -4,4 +4,4 @@ Found by an independent attempt to break the fixes to bills and tables.
 
 **How it showed.** A key was written to two partitions, and the later record was trimmed. After a new column, the bill used the earlier one.
 
-**Cause.** The second reading in `TableCopier.take` does not know that the row came from a later record. It is open.
+**Cause.** The second reading in `TableCopier.take` does not know that the row came from a later record. It was [fixed later](bug-table-key-in-two-partitions.md).

@@ -15,3 +15,5 @@ Leaving the table's name out would add up totals across a change to another tabl
 **Cost.** Each expression is translated once more when a job is read. Such a change that an older build made now counts as none, so composed windows that were cut at it do not replay as they were published.
 
 **Test.** `RespeltQueryTest`.
+
+**Since then.** QUERY-23 was fixed (`RespeltQueryTest.aJoinOfAnotherTable…`).

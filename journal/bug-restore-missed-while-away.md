@@ -12,3 +12,6 @@ It searches too if the log grows back while a short end is being proved.
 **Cost.** One more small request a second from each node. The sign goes if Kafka compacts all those offsets away first, so still restart every node after a restore.
 
 **Test.** `RestoreIT.soDoesOneThatIsAway…`.
+
+**What is left (RESTORE-2).** A node runs on if the sign has been compacted away. That has no test. A stub of the log would answer just as one that was compacted and never restored, so no fix could pass it.
+On a real broker, it depends on when the cleaner runs.

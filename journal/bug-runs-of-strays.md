@@ -41,3 +41,5 @@ Runs that outnumber their group's own events were [fixed later](bug-long-runs-of
 - **Steady strays** cannot be told from one run in each window, since a partial does not say when its strays came. Taking them for steady would uncover a producer that flushes on a timer. That was not built.
 
 **Tests.** In `SkippedRangeCoverageTest`: `straysThatComeInRunsAreCovered`, `oneCampaignThatIsSentRoundAllPartitionsDoesNotFlagTheOthers`, `aBatchOfManyGroupsStraysIsCovered`, and two that are expected to fail.
+
+**Since then.** BOUNDS-12 was fixed by [remembering strays by stratum](strays-by-stratum.md).

@@ -18,3 +18,5 @@ topic shows, and is refused if one of those is unknown. At first the tolerance a
 node's heap is checked only by bills.
 
 **Tests.** `StoredJobsIT.onlyTheQueryWhoseTable…`, on a disk that 0.2.0 wrote. `HistoryAuditTest`, and `SqlMeaningTest.aWrapperInARegistrysSchema…` and `resultsOfFormat4ThatTook…`.
+
+`StoredJobsIT.soItIsIfItsTableDoesNotFit…` is expected to fail.

@@ -12,3 +12,5 @@ Always voting was rejected, since every job by arrival would then need more topi
 **Cost.** A node whose clock is wrong makes the topics `weir.clock-N`, and writes to each every two seconds. The one broker is still believed if Kafka refuses those topics, if most brokers give no stamp for 20 s, or if the node's clock has the same error.
 
 **Tests.** `FastClockIT` and `ClockOffsetEstimatorTest.theFirstToAnswer…`.
+
+**What is left (CLOCK-1).** Always voting would mend the case of a node with the same error, and waiting on would mend that of silent brokers. Neither was built. `FastClockIT.norFromOne…` shows the first, and is expected to fail.

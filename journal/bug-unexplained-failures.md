@@ -33,3 +33,19 @@ That window came 19 s after its end, marked late, with 8 of its 2,162 events unr
 
 The simulator did not repeat it. All nodes were killed at 15 moments of a window, and came back 1.3 s apart. No window missed input, though the one that the outage of 8 s covered came up to 20 s after its end.
 Nor did any when one of two overloaded readers left the group and came back, at 15 moments. The simulator has no quotas.
+
+### One cause, shown in the simulator
+
+Of 76 random restarts of three nodes, none missed input. With pauses of up to 3 s in the seconds after the restart, as on crowded cores, 2 of 52 missed some although the last pause ended 3 s or more before that close.
+
+One pause is enough. A node that owns six partitions stops for 2.2 s just as it should hand two over.
+
+1. The new owners wait 2 s for its mark, and then read those two from the last checkpoint.
+2. It wakes, and sends one partial of all six. The other four are read on from the end of that.
+3. A partial is used whole or not at all. With that one, the new owners' first partials clash. Without it, the other four lack their start.
+
+So the window is `missing_input`, though all of it was read and 6 s were left. Whether the real run met this is not known.
+
+**It is open.** No fix was built. Mergers could name such a gap before the close, for readers to read again, as they do afterwards under `--exact`. Or a reader that has overslept a handover could drop its open partial.
+
+**Test.** `PausedHandoverTest` has the expected failure, and the same handover with no pause.

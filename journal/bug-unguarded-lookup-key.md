@@ -13,3 +13,5 @@ match, so each failure would excuse the other, and the event would leave an exac
 **Cost.** Events that were invalid now count, also in bills of earlier windows, and those windows do not replay. A job's fields are unchanged.
 
 **Test.** `GuardedLookupKeyTest`.
+
+Its expected failure is the part that could itself fail (GUARD-1).

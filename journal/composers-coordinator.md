@@ -29,5 +29,6 @@ An upgraded job's `composer-ledger` is reported in this way too, and gains nothi
 
 **Freezes (J-37).** Before this, a frozen broker had held composed windows for 20 s in 3 of 22 freezes. Later, with two nodes, each of three brokers was frozen for 3, 6, 12 and 25 s.
 No composed window that was looked at came more than 9 s after its end, and plain ones took up to 8 s. Twelve freezes do not rule the old rate out.
+No test is expected to fail for it. It has not been seen since, so no freeze is known to bring it on, and the simulator's composer uses only its shard's broker. The tests below cover the likely cause.
 
 **Tests.** `WriterIdsTest`, `PlacementIT`, and `StoredJobsIT`, which raises the format of a running composed job.
