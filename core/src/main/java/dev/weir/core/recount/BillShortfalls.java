@@ -79,11 +79,14 @@ public final class BillShortfalls {
     long late = sum(part -> part.events(timing));
     if (late > 0) {
       selected += late;
+      // Results say only roughly when their late events were, so they count some of other times.
+      boolean isLimit =
+          parts.stream().anyMatch(part -> part.isFromResults() && part.events(timing) > 0);
       shortfalls.add(
           new Shortfall(
               ShortfallCause.LATE_INPUT,
               late,
-              "%d events are left out. They %s".formatted(late, why)));
+              "%s%d events are left out. They %s".formatted(isLimit ? "Up to " : "", late, why)));
     }
   }
 

@@ -409,6 +409,12 @@ class SourcesTest {
     assertThat(counted(5000, 5000).needsInput(0.001, List.of())).isTrue();
   }
 
+  @Test
+  void lateEventsThatResultsCountedAreGivenAsALimit() {
+    assertThat(counted(0, 5000).all().get(0).explanation())
+        .startsWith("Up to 5000 events are left out");
+  }
+
   private BillShortfalls counted(long invalid, long late) {
     Job job = job(OF_WINS);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
