@@ -115,6 +115,45 @@ class HonestDashboardIT extends BrowserFixture {
   }
 
   @Test
+  void onlyAmountsAreShownAsMoneyAndAnExactDifferenceKeepsItsDecimals() throws Exception {
+    var job =
+        JobFile.parse(
+            """
+            topic: t
+            fields:
+              shop: {type: text}
+              paid_micros: {type: integer, min: 0, max: 1000}
+              cost_micros: {type: integer, min: 1, max: 1000}
+              price: {type: decimal, scale: 2, min: 0, max: 10000}
+            queries:
+              pacing:
+                sql: >
+                  SELECT shop, SUM(paid_micros) / SUM(cost_micros) AS gain,
+                         SUM(paid_micros / cost_micros) AS times, AVG(cost_micros) AS mean,
+                         APPROX_COUNT_DISTINCT(cost_micros) AS costs, SUM(price) - COUNT(*) AS net
+                  FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
+            """);
+    Log log = new Log(1, Log.START, job);
+    var measures =
+        Map.of(
+            "gain", Log.bound(2.75, 2.75, 2.75),
+            "times", Log.exact(6543),
+            "mean", Log.exact(1_500_000),
+            "costs", Log.exact(2),
+            "net", Log.bound(1246.12, 1246.12, 1246.12));
+    served
+        .serve(log.storeOfOwnJob(), Duration.ofMinutes(1))
+        .add(log.window(0, 0).row(Map.of("shop", "s"), measures).commit());
+
+    open("#pick=s");
+
+    List.of("2.75", "6,543", "1.50", "1,246.12").forEach(shown -> see(".latest", shown));
+    assertThat(served.get("/api/queries/pacing/history?last=1h&format=currency_csv").text())
+        .contains(",gain,", ",times,", ",costs,")
+        .doesNotContain(",mean,");
+  }
+
+  @Test
   void emptyTextIsNotGivenTheFigureOfNull() {
     var job =
         JobFile.parse(

@@ -57,11 +57,19 @@ public final class CsvFormat {
           currency.map(its -> its.getCurrencyCode().toLowerCase(Locale.ROOT)).orElse("currency"));
     }
 
-    private static boolean isMicros(Job job, Measure measure) {
-      int field = measure.numerator().field();
+    /** Neither a count of amounts is one, nor anything that is divided by an amount. */
+    static boolean isMicros(Job job, Measure measure) {
+      String amount = operandOf(job, measure.numerator());
       return measure.scale() == 1
-          && field != Aggregate.COUNT
-          && job.fields().get(field).name().endsWith("_micros");
+          && measure.numerator().kind() != Aggregate.Kind.DISTINCT
+          && amount.endsWith("_micros")
+          && !amount.matches("(?s).*/\\s*[\\w.]+")
+          && measure.denominator().filter(by -> operandOf(job, by).contains("_micros")).isEmpty();
+    }
+
+    /** A field's name, an expression's text, or nothing for a count. */
+    private static String operandOf(Job job, Aggregate aggregate) {
+      return aggregate.field() == Aggregate.COUNT ? "" : job.fields().get(aggregate.field()).name();
     }
   }
 

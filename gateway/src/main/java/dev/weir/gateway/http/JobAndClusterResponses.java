@@ -61,7 +61,8 @@ final class JobAndClusterResponses {
   record WindowView(String kind, long sizeMs, long slideMs, boolean eventTime, long latenessMs) {}
 
   /** {@code field} is the one that is aggregated, or null. */
-  record MeasureView(String name, String kind, String field, double scale, boolean hasTotal) {}
+  record MeasureView(
+      String name, String kind, String field, double scale, boolean money, boolean hasTotal) {}
 
   record ClusterView(
       long now,
@@ -138,6 +139,7 @@ final class JobAndClusterResponses {
                     column.isRank() ? "rank" : "computed",
                     null,
                     1,
+                    false,
                     totalled.contains(column.name())));
   }
 
@@ -151,6 +153,7 @@ final class JobAndClusterResponses {
         measure.denominator().isPresent() ? "ratio" : aggregate,
         counts ? null : job.fields().get(field).name(),
         measure.scale(),
+        CsvFormat.Money.isMicros(job, measure),
         hasTotal);
   }
 

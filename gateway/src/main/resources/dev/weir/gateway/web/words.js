@@ -71,8 +71,11 @@ export function unitOf(measure) {
     return { full: finePercent, axis: percent };
   }
   if (['count', 'distinct'].includes(measure.kind) && measure.scale === 1) return { full: whole, axis: compact };
-  if (measure.field?.endsWith('_micros') && measure.scale === 1) return money;
-  return { full: value => (Math.abs(value) < 1000 ? significant : whole)(value), axis: compact, exact: ['sum', 'min', 'max'].includes(measure.kind) && allDigits };
+  if (measure.money) return money;
+  const full = value => (Math.abs(value) < 1000 ? significant : whole)(value);
+  // An expression's digits may never end, as those of a quotient or a root.
+  if (measure.kind === 'computed') return { full, axis: compact, exact: value => (Number(value.toPrecision(12)) === Number(value.toPrecision(15)) ? allDigits : full)(value) };
+  return { full, axis: compact, exact: ['sum', 'min', 'max'].includes(measure.kind) && allDigits };
 }
 
 /** The lowest double stands for no lower limit. */
