@@ -3,12 +3,15 @@ package dev.weir.engine;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.table.FollowedTable;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.KafkaException;
@@ -25,6 +28,8 @@ final class DamagedJobTopic {
     if (left.versions().isEmpty()
         || hasBegun(reader, topics.ofVersion(left.versions().size() + 1))) {
       throw failure(topics, "version " + (left.versions().size() + 1) + " of the job");
+    } else if (hasLostToAnother(left.first(), reader, topics)) {
+      throw failure(topics, "version 1 of the job");
     } else if (!isOnlyNumbering(
         left.partitions(), lastStated(left), topic -> reader.partitionsOf(topic).size())) {
       throw failure(topics, "the order in which the sources gained partitions");
@@ -41,6 +46,16 @@ final class DamagedJobTopic {
         RecordSink.of(any -> hasRecord.set(true))
             .whenPassedOver((any, offset) -> hasRecord.set(true)));
     return hasRecord.get();
+  }
+
+  /** Nodes that begin a job together each propose one, and the ledger names the winner. */
+  private static boolean hasLostToAnother(
+      JobManifest first, TopicReader reader, TopicNames topics) {
+    Set<String> ids = new HashSet<>();
+    reader.readAll(
+        topics.ofVersion(1).ledger(),
+        RecordSink.of(record -> JobIdHeader.of(record).ifPresent(ids::add)).mending());
+    return !ids.isEmpty() && !ids.contains(first.id());
   }
 
   private static InputPartitions lastStated(JobHistory history) {

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -108,7 +108,7 @@ public final class JobHistory {
       TopicPartition partition = new TopicPartition(topics.job(), 0);
       long end = reader.end(partition);
       endCheck.accept(end);
-      var isDamaged = new AtomicBoolean();
+      var soundTo = new AtomicLong(end);
       Consumer<ConsumerRecord<byte[], byte[]>> take =
           record ->
               Optional.ofNullable(record.value())
@@ -120,13 +120,17 @@ public final class JobHistory {
           RecordSink.of(take)
               .withTombstones()
               .mending()
-              .whenPassedOver((any, offset) -> isDamaged.set(true)));
-      if (isDamaged.get()) {
+              .whenPassedOver((any, offset) -> soundTo.accumulateAndGet(offset, Math::min)));
+      if (soundTo.get() < end) {
+        // A record after the damage may be a proposal that lost to it. Only winners have spares.
+        history.set(empty(kafka, topics));
+        reader.readRange(partition, 0, soundTo.get(), RecordSink.of(take).mending());
         Consumer<ConsumerRecord<byte[], byte[]>> takeSpare =
             record ->
                 SpareManifests.in(record)
-                    .ifPresent(spare -> history.set(history.get().plus(spare)));
+                    .ifPresent(json -> history.set(history.get().plus(json, topics)));
         reader.readRange(partition, 0, end, RecordSink.of(takeSpare).mending());
+        reader.readRange(partition, 0, end, RecordSink.of(take).mending());
         DamagedJobTopic.requireHarmless(history.get(), reader, topics);
       }
     }

@@ -5,9 +5,9 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -25,26 +25,24 @@ public final class SpareManifests {
 
   private SpareManifests() {}
 
-  static Optional<JobManifest> in(ConsumerRecord<byte[], byte[]> record) {
-    return Optional.ofNullable(record.headers().lastHeader(HEADER))
-        .map(Header::value)
-        .flatMap(JobManifest::parse);
+  static Optional<byte[]> in(ConsumerRecord<byte[], byte[]> record) {
+    return Optional.ofNullable(record.headers().lastHeader(HEADER)).map(Header::value);
   }
 
   /** Reads the job topic, and gives a record for each version that it does not hold twice. */
   public static List<ProducerRecord<byte[], byte[]>> lacking(
       KafkaSettings kafka, TopicNames topics, JobHistory history) {
-    Map<Integer, Integer> copies = new HashMap<>();
+    List<JobManifest> copies = new ArrayList<>();
     Consumer<ConsumerRecord<byte[], byte[]>> count =
         record ->
-            in(record)
-                .or(() -> JobManifest.parse(record.value()))
-                .ifPresent(copy -> copies.merge(copy.jobVersion(), 1, Integer::sum));
+            JobManifest.parse(in(record).orElse(record.value()))
+                .flatMap(copy -> history.versions().stream().filter(copy::isSameAs).findAny())
+                .ifPresent(copies::add);
     try (var reader = new TopicReader(kafka)) {
       reader.readAll(topics.job(), RecordSink.of(count).mending());
     }
     return history.versions().stream()
-        .filter(version -> copies.getOrDefault(version.jobVersion(), 0) < 2)
+        .filter(version -> Collections.frequency(copies, version) < 2)
         .map(version -> recordOf(version, topics))
         .toList();
   }

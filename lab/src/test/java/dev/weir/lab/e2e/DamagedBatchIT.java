@@ -18,9 +18,12 @@ import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.InputNumbering;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.SpareManifests;
 import dev.weir.engine.result.LateMark;
 import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -105,6 +108,31 @@ class DamagedBatchIT {
         assertThatThrownBy(() -> reader.readAll(TOPICS.job(), sink))
             .hasMessageContaining("a replica that may have it does not answer");
       }
+    }
+  }
+
+  @Test
+  void aProposalThatLostNeverStandsInForTheJob() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder).start();
+        Admin admin = kafka.settings().admin();
+        var producer = kafka.settings().producer(Map.of())) {
+      for (String topic : List.of(TOPICS.job(), TOPICS.ledger())) {
+        admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+      }
+      producer.send(JOB.toRecord(JOB.job())).get();
+      producer.send(new JobManifest(JOB.jobFile(), 0, 8, 1, "id").toRecord(JOB.job())).get();
+      producer
+          .send(JobIdHeader.mark(new ProducerRecord<>(TOPICS.ledger(), new byte[1]), JOB.id()))
+          .get();
+      var spares = SpareManifests.lacking(kafka.settings(), TOPICS, JobHistory.of(JOB, JOB.job()));
+
+      damageBatches(logOf(kafka, 0, TOPICS.job()), batch -> batch.baseOffset() == 0);
+
+      assertThatThrownBy(() -> JobManifest.read(kafka.settings(), TOPICS))
+          .hasMessageContaining("version 1");
+      assertThat(spares).hasSize(1);
+      producer.send(spares.get(0)).get();
+      assertThat(JobManifest.read(kafka.settings(), TOPICS)).contains(JOB);
     }
   }
 
