@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 
@@ -202,15 +203,32 @@ public record TopicSpec(
    * sets.
    */
   public boolean wasUsedFor(Config topic) {
-    Map<String, String> lacking = settings();
-    topic.entries().stream()
-        .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
-        .forEach(entry -> lacking.remove(entry.name(), entry.value()));
+    Map<String, String> lacking = lackedBy(topic);
     ConfigEntry segment = topic.get("segment.ms");
     return lacking.size() <= 2
         && (!lacking.containsKey("segment.ms")
             || (segment != null
                 && segment.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG));
+  }
+
+  /**
+   * Whether no repaired topic of somebody else's is likely to have such settings. Those that no
+   * repair sets must all match, and a {@code segment.ms} of whole days is too common to count.
+   */
+  public boolean wasSurelyUsedFor(Config topic) {
+    long segmentMs = Long.parseLong(preferred.getOrDefault("segment.ms", "0"));
+    return wasUsedFor(topic)
+        && segmentMs % Duration.ofDays(1).toMillis() != 0
+        && Stream.of("segment.ms", "segment.bytes", "unclean.leader.election.enable")
+            .noneMatch(lackedBy(topic)::containsKey);
+  }
+
+  private Map<String, String> lackedBy(Config topic) {
+    Map<String, String> lacking = settings();
+    topic.entries().stream()
+        .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+        .forEach(entry -> lacking.remove(entry.name(), entry.value()));
+    return lacking;
   }
 
   /** The required settings that a topic lacks, given the value that it has for each name. */

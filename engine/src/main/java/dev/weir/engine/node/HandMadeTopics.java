@@ -95,7 +95,7 @@ final class HandMadeTopics {
 
   /** Whether another program has written to it too. Each call reads what is new. */
   boolean isShared(TopicSpec spec, Config config, Uuid id) {
-    if (!spec.wasUsedFor(config)
+    if (!spec.wasSurelyUsedFor(config)
         && !shared.contains(id)
         && search(spec.name(), searchedTo.computeIfAbsent(id, any -> new HashMap<>()))) {
       shared.add(id);
@@ -110,7 +110,7 @@ final class HandMadeTopics {
 
   private boolean mayDelete(TopicSpec spec) {
     try {
-      return settingsOf(spec).filter(spec::wasUsedFor).isPresent()
+      return settingsOf(spec).filter(spec::wasSurelyUsedFor).isPresent()
           || !search(spec.name(), new HashMap<>());
     } catch (UnknownTopicOrPartitionException gone) {
       return false;

@@ -8,6 +8,7 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.node.JobRemoval;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +18,12 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic that nodes did not create turns out to be another program's, after the job has begun. */
 class HandMadeTopicsIT {
@@ -72,6 +75,25 @@ class HandMadeTopicsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: J-5, nodes write to a topic that replaces theirs until they next look",
+      withExceptions = AssertionError.class)
+  void aRunningNodeAddsNothingToIt() throws Exception {
+    ChildProcess node = startJob();
+    node.signal("STOP");
+    admin.deleteTopics(List.of(topics.status())).all().get();
+    create(topics.status(), Map.of());
+    node.signal("CONT");
+    site.awaitWindowsPast(System.currentTimeMillis() + 5 * Site.WINDOW_MS);
+    writeAnOrder(topics.status());
+    node.stop(Site.PATIENCE);
+
+    try (var reader = new TopicReader(site.kafka())) {
+      assertThat(reader.end(new TopicPartition(topics.status(), 0))).isOne();
+    }
+  }
+
+  @Test
   void oneThatWasTakenWhileEmptyLosesNothingThatItsOwnerWritesLater() throws Exception {
     List<String> all = topics.all();
     all.forEach(topic -> create(topic, Map.of()));
@@ -85,6 +107,29 @@ class HandMadeTopicsIT {
         .atMost(Site.PATIENCE)
         .until(() -> setting(topics.plan(), "min.compaction.lag.ms"), lagMs -> !lagMs.equals("0"));
     assertThat(setting(topics.ledger(), "min.compaction.lag.ms")).isEqualTo("0");
+  }
+
+  @Test
+  void norDoesOneWhoseCommonSettingsAreWeirsOnceItIsRepaired() throws Exception {
+    List<String> others = List.of(topics.job(), topics.decisions(), topics.rollups());
+    Map<String, String> template =
+        Map.of(
+            "cleanup.policy",
+            "delete",
+            "unclean.leader.election.enable",
+            "false",
+            "flush.messages",
+            "1",
+            "segment.ms",
+            "604800000");
+    others.forEach(topic -> create(topic, template));
+    startJob();
+
+    for (String topic : others) {
+      writeAnOrder(topic);
+    }
+
+    assertThat(removable()).contains(topics.quarterHours()).doesNotContainAnyElementsOf(others);
   }
 
   @Test
