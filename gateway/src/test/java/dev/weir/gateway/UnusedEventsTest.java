@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -196,6 +197,34 @@ class UnusedEventsTest {
     assertThat(total.at("/rows/0/measures/spend/high").asInt(-1)).isZero();
     assertThat(total.at("/rows/0/degraded").asBoolean(true)).isFalse();
     assertThat(total.get("events_invalid").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void aBillSearchesTheInputFromALaterWindowThatHasNoResult() {
+    publishInEventTimeWithoutTheTwentieth();
+    var query = store.job().queries().get(0);
+    var range = new ExactSums.Stretch(START + 10 * WINDOW, START + 11 * WINDOW);
+
+    var bill = new ExactSums(store, query, List.of(query.measures().get(0).numerator()), range);
+
+    assertThat(bill.lateCountedToMs(range)).isEqualTo(START + 20 * WINDOW);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: LATE-4, a total takes a lost result to have counted no late events",
+      withExceptions = AssertionError.class)
+  void aLaterWindowThatHasNoResultMayHaveCountedLateEvents() throws Exception {
+    publishInEventTimeWithoutTheTwentieth();
+
+    assertThat(degradedWindows()).contains(10);
+  }
+
+  private void publishInEventTimeWithoutTheTwentieth() {
+    log.change(store, 1, Log::inEventTime);
+    IntStream.range(1, 30)
+        .filter(nth -> nth != 20)
+        .forEach(nth -> served.add(window(nth).commit()));
   }
 
   @Test

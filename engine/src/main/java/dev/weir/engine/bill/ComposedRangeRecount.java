@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -76,25 +78,27 @@ public final class ComposedRangeRecount {
       ComposedWindowBill bill,
       long sinceMs,
       ExactTotals totals) {
-    try (Admin admin = ProvenAdmin.of(kafka);
-        var reader = new JobTopicRangeReader(kafka, admin)) {
-      Map<Integer, Long> starts = offsetsAt(admin, reader, history, sinceMs);
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      long sources = existingSources(admin, history.jobAt(sinceMs - 1).topics());
+      if (sources == 0) {
+        return;
+      }
+      Map<Integer, Long> starts =
+          offsetsAt(admin, new JobTopicRangeReader(kafka, admin, sources), history, sinceMs);
       for (ComposedWindowBill.Part part : bill.parts()) {
         if (part.closesEventTime()) {
           new TimeRangeRecount(kafka, history, part, PATIENCE_MS).countLate(admin, starts, totals);
         }
       }
-    } catch (UnknownTopicOrPartitionException e) {
-      if (bill.job().topics().stream().allMatch(topic -> exists(kafka, topic))) {
-        throw e;
-      }
     }
   }
 
-  private static boolean exists(KafkaSettings kafka, String topic) {
-    try (Admin admin = ProvenAdmin.of(kafka)) {
-      return KafkaFutures.await(admin.listTopics().names()).contains(topic);
-    }
+  private static long existingSources(Admin admin, List<String> topics) {
+    Set<String> existing = KafkaFutures.await(admin.listTopics().names());
+    return IntStream.range(0, topics.size())
+        .filter(source -> existing.contains(topics.get(source)))
+        .mapToLong(source -> 1L << source)
+        .sum();
   }
 
   /** By partition, where the pane before a time ended: by its decision, or else by the stamps. */
@@ -107,6 +111,9 @@ public final class ComposedRangeRecount {
     Map<Integer, Long> offsets = new HashMap<>();
     List<TopicPartition> undecided = new ArrayList<>();
     for (int partition = 0; partition < known.input().partitions(); partition++) {
+      if (!known.input().isWanted().test(partition)) {
+        continue;
+      }
       PartitionWindowOffsets next = known.of(paneMs + job.windowLengthMs(), partition);
       if (next.hasStart()) {
         offsets.put(partition, next.from());

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The sums, extremes and sketches of some aggregates over those windows of a range that have exact
@@ -180,11 +181,43 @@ public final class ExactSums {
         .orElseThrow();
   }
 
-  /** The position of the first window after a stretch that has only estimated its late events. */
+  /**
+   * The position of the first window after a stretch that has no exact count of its late events.
+   */
   public Optional<Long> firstLateEstimateMs(Stretch stretch) {
+    var later = new Stretch(stretch.toMs, lineage.summedToMs().orElse(stretch.toMs));
     return lineage.versions().stream()
-        .flatMap(each -> each.facts().firstWithLateError(stretch.toMs).stream())
-        .findFirst();
+        .flatMap(
+            each ->
+                Stream.of(
+                    each.facts().firstWithLateError(stretch.toMs),
+                    firstUncounted(each, within(each, later))))
+        .flatMap(Optional::stream)
+        .min(Long::compare);
+  }
+
+  /** In event time, the first window that lacks a shard's result, and so that one's late events. */
+  private static Optional<Long> firstUncounted(QueryResultHistory history, Stretch own) {
+    if (!history.query().isInEventTime()) {
+      return Optional.empty();
+    }
+    long slideMs = history.schedule().slideMs();
+    long atMs = own.fromMs;
+    for (QuarterSummary quarter : history.periods().summaries(own.fromMs, own.toMs)) {
+      if (atMs < quarter.firstMs()) {
+        break;
+      } else if (quarter.hasNoHoles(slideMs)) {
+        atMs = quarter.lastMs() + slideMs;
+        continue;
+      }
+      var windows = history.facts().inDetail(quarter).map(its -> its.windows(own.fromMs, own.toMs));
+      for (List<WindowIndexEntry> window : windows.orElse(List.of())) {
+        if (window.get(0).positionMs() == atMs && window.size() == history.shards()) {
+          atMs += slideMs;
+        }
+      }
+    }
+    return atMs < own.toMs ? Optional.of(atMs) : Optional.empty();
   }
 
   /** For when the input of such windows is gone, so that only their results can say what came. */

@@ -1,0 +1,130 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.engine.JobHistory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A late event comes once a part of the job has been retired. */
+class LateEventsAfterChangesIT {
+  private static final String JOB =
+      """
+      lateness: 2s
+      earliness: 2s
+      sources:
+        sold:
+          topic: impressions
+          fields: {made: {type: timestamp}}
+        other:
+          topic: %s
+          fields: {shop: {type: text}}
+      queries:
+        sales:
+          deadline: 2s
+          sql: SELECT COUNT(*) AS n FROM sold GROUP BY TUMBLE(made, INTERVAL '10' SECOND)
+        visits:
+          deadline: 2s
+          sql: SELECT shop, COUNT(*) AS n FROM other GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
+      """;
+
+  private final String other = "other" + System.nanoTime();
+  private Site site;
+  private ChildProcess node;
+  private long windowMs;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws Exception {
+    site = new Site(folder, "30s", JOB.formatted(other));
+    site.createInput(1, "LogAppendTime");
+    try (Admin admin = site.kafka().admin()) {
+      var stamped = Map.of("message.timestamp.type", "LogAppendTime");
+      admin.createTopics(List.of(new NewTopic(other, 1, (short) 1).configs(stamped))).all().get();
+    }
+    node = site.startNode("--roles", "reader,merger");
+    windowMs =
+        site
+            .awaitWindows(all -> all.stream().anyMatch(LateEventsAfterChangesIT::isWholeSales))
+            .stream()
+            .filter(LateEventsAfterChangesIT::isWholeSales)
+            .findFirst()
+            .orElseThrow()
+            .windowStart();
+  }
+
+  private static boolean isWholeSales(WindowSummary window) {
+    return window.query().equals("sales") && window.reasons().isEmpty();
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void aBillFindsItThoughAnotherSourceIsDeleted() throws Exception {
+    node.stop(Site.PATIENCE);
+    sendALateEvent();
+    try (Admin admin = site.kafka().admin()) {
+      admin.deleteTopics(List.of(other)).all().get();
+      await().atMost(Site.PATIENCE).until(() -> !admin.listTopics().names().get().contains(other));
+    }
+
+    assertThat(bill()).contains("1 events are left out");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: LATE-3, no node counts the late events of a query that was replaced",
+      withExceptions = AssertionError.class)
+  void nodesCountItForAQueryThatWasRenamed() throws Exception {
+    Path renamed = site.write("renamed.yaml", site.jobText().replace("sales:", "orders:"));
+    Site.succeed(site.start("apply", "--job", renamed));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                JobHistory.read(site.kafka(), site.topics()).orElseThrow().unfinished().size()
+                    == 1);
+    site.awaitWindowsPast(System.currentTimeMillis() + 2 * Site.WINDOW_MS);
+    sendALateEvent();
+    site.awaitWindowsPast(System.currentTimeMillis() + 2 * Site.WINDOW_MS);
+    site.expire(site.input());
+
+    assertThat(bill()).contains("--accept late_input");
+  }
+
+  private void sendALateEvent() throws Exception {
+    try (var producer = Impressions.producer(Map.of())) {
+      producer.send(new ProducerRecord<>(site.input(), "{\"made\":" + windowMs + "}")).get();
+    }
+  }
+
+  private String bill() {
+    ChildProcess bill =
+        site.start(
+            "bill",
+            "--namespace",
+            site.topics().namespace(),
+            "--query",
+            "sales",
+            "--from",
+            windowMs,
+            "--to",
+            windowMs + 1);
+    bill.awaitExit(Site.PATIENCE);
+    return bill.output();
+  }
+}
