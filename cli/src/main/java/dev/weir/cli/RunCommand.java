@@ -154,7 +154,7 @@ final class RunCommand implements Callable<Integer> {
             node.history(),
             node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
-        saveRollupsAtStop(gateway, node);
+        saveRollupsAtStop(gateway, node, unsaved);
       } else {
         gateway.markWaiting("This node is warming up.");
         var unused = node.available().thenRun(gateway::markReady);
@@ -185,6 +185,10 @@ final class RunCommand implements Callable<Integer> {
 
   private static void handOver(Node node, AbsentGatewayWatch unsaved) {
     node.close();
+    keepResults(node, unsaved);
+  }
+
+  private static void keepResults(Node node, AbsentGatewayWatch unsaved) {
     try {
       if (!node.failure().isDone()) {
         unsaved.lookLast();
@@ -194,8 +198,14 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private static void saveRollupsAtStop(Gateway gateway, Node node) {
-    Thread hook = new Thread(gateway::saveLastRollups, "weir-last-rollups");
+  private void saveRollupsAtStop(Gateway gateway, Node node, AbsentGatewayWatch unsaved) {
+    Runnable saveOrKeep =
+        () -> {
+          if (!gateway.saveLastRollups() && roles.contains(Node.Role.MERGER)) {
+            keepResults(node, unsaved);
+          }
+        };
+    Thread hook = new Thread(saveOrKeep, "weir-last-rollups");
     Runtime.getRuntime().addShutdownHook(hook);
     var unused =
         node.failure().whenComplete((none, cause) -> Runtime.getRuntime().removeShutdownHook(hook));

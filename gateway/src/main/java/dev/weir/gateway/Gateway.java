@@ -225,14 +225,15 @@ public final class Gateway implements AutoCloseable {
    * Saves the quarter of an hour and the day in progress, since their results may expire before a
    * gateway next runs. Call it only for a stop on request: after a failure, the log may no longer
    * be the one that was read.
+   *
+   * @return whether every result is saved
    */
-  public void saveLastRollups() {
+  public boolean saveLastRollups() {
     try {
-      if (follower != null) {
-        follower.saveLastRollups();
-      }
+      return follower != null && follower.saveLastRollups();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      return false;
     }
   }
 

@@ -259,10 +259,8 @@ final class LiveResultFollower implements AutoCloseable {
   }
 
   /** See {@link SnapshotSaver#finish}. It does not wait for a Kafka that is out of reach. */
-  void saveLastRollups() throws InterruptedException {
-    if (saver != null && store.ready() && current()) {
-      saver.finish();
-    }
+  boolean saveLastRollups() throws InterruptedException {
+    return saver != null && store.ready() && current() && saver.finish();
   }
 
   /** Returns once nothing will touch the store again. */

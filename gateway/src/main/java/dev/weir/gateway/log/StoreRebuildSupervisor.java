@@ -57,12 +57,10 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
     return now != null && now.current();
   }
 
-  /** Saves the periods in progress, and nothing after that. */
-  public void saveLastRollups() throws InterruptedException {
+  /** Saves the periods in progress, and nothing after that. Says whether all is saved. */
+  public boolean saveLastRollups() throws InterruptedException {
     LiveResultFollower now = results;
-    if (now != null) {
-      now.saveLastRollups();
-    }
+    return now != null && now.saveLastRollups();
   }
 
   private void watch() throws InterruptedException {

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
 import dev.weir.core.job.Job;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
@@ -218,6 +219,27 @@ class RollupsIT {
           .get();
       merger.signal("TERM");
       merger.signal("CONT");
+
+      await().atMost(Site.PATIENCE).until(() -> daysKept(admin, site.topics().results()) == 400);
+    }
+  }
+
+  @Test
+  void aNodeWithEveryRoleKeepsTheResultsIfItsLastSaveFails(@TempDir Path folder) throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = kafka.admin()) {
+      site.createInput(1, "LogAppendTime");
+      var unwritable =
+          new NewTopic(site.topics().quarterHours(), 1, (short) 1)
+              .configs(Map.of("max.message.bytes", "1"));
+      admin.createTopics(List.of(unwritable)).all().get();
+      int port = FreePorts.free();
+      ChildProcess node = site.startNodeOn(port);
+      await().atMost(Site.PATIENCE).until(() -> node.output().contains("is running"));
+      GatewayIT.awaitAnswer(
+          port, "totals?last=1m", total -> total.path("exact_windows").asInt() > 0);
+
+      node.stop(Site.PATIENCE);
 
       await().atMost(Site.PATIENCE).until(() -> daysKept(admin, site.topics().results()) == 400);
     }
