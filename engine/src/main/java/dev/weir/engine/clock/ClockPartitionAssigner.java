@@ -39,6 +39,7 @@ final class ClockPartitionAssigner {
   private static final int MOST_FOR_EACH_BROKER = 20;
 
   private static final long BETWEEN_REQUESTS_MS = 2000;
+  private static final long AFTER_A_REFUSAL_MS = 60_000;
 
   private final Admin admin;
   private final TopicNames topics;
@@ -125,8 +126,8 @@ final class ClockPartitionAssigner {
   /** Whether a broker has a clock topic of its own. If not, it asks for one, without waiting. */
   boolean hasTopicFor(int broker, long nowMs) {
     boolean hasOne = extraTopics.contains(topics.clockOf(broker));
-    if (!hasOne && !wasRefused() && nowMs >= createAgainMs.getOrDefault(broker, nowMs)) {
-      createAgainMs.put(broker, nowMs + BETWEEN_REQUESTS_MS);
+    if (!hasOne && nowMs >= createAgainMs.getOrDefault(broker, nowMs)) {
+      createAgainMs.put(broker, nowMs + (wasRefused() ? AFTER_A_REFUSAL_MS : BETWEEN_REQUESTS_MS));
       createTopicFor(broker);
     }
     return hasOne;
@@ -149,7 +150,7 @@ final class ClockPartitionAssigner {
         .whenComplete(
             (none, refusal) -> {
               if (refusal == null) {
-                extraTopics.add(spec.name());
+                use(spec);
               } else if (refusal instanceof TopicExistsException) {
                 useIfANodeMade(spec);
               } else if (!(refusal instanceof RetriableException)
@@ -164,6 +165,11 @@ final class ClockPartitionAssigner {
             });
   }
 
+  private void use(TopicSpec spec) {
+    extraTopics.add(spec.name());
+    refusedTopics.remove(spec.name());
+  }
+
   /** Another node usually has, but another program's topic may have that name. */
   @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
   private void useIfANodeMade(TopicSpec spec) {
@@ -176,7 +182,7 @@ final class ClockPartitionAssigner {
             (config, refusal) -> {
               if (refusal instanceof AuthorizationException
                   || (config != null && spec.wasUsedFor(config))) {
-                extraTopics.add(spec.name());
+                use(spec);
               } else if (config != null && refusedTopics.add(spec.name())) {
                 LOG.error(
                     "Windows miss input until a broker's clock can be read, and topic {} is not Weir's. Allow Alter on topic {}",

@@ -53,6 +53,30 @@ class ClockPartitionAssignerTest {
   }
 
   @Test
+  void aRefusedTopicIsAskedForAgainAndUsedOnceItIsAllowed() {
+    var refusal = new KafkaFutureImpl<CreateTopicsResult.TopicMetadataAndConfig>();
+    refusal.completeExceptionally(new TopicAuthorizationException("No right to create"));
+    var answers =
+        List.<CreateTopicsResult>of(
+                new CreateTopicsResult(Map.of("any", refusal)) {}, create(List.of()))
+            .iterator();
+    Admin admin =
+        (Admin)
+            Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (proxy, method, arguments) -> answers.next());
+    var assigner = new ClockPartitionAssigner(admin, new TopicNames("weir"));
+    assigner.hasTopicFor(3, 0);
+    assertThat(assigner.wasRefused()).isTrue();
+
+    assigner.hasTopicFor(3, 60_000);
+
+    assertThat(assigner.hasTopicFor(3, 60_001)).isTrue();
+    assertThat(assigner.wasRefused()).isFalse();
+  }
+
+  @Test
   void aTopicThatAlreadyHasThatNameIsUsedOnlyIfANodeMadeIt() {
     assertThat(usedIfOneExistsWith(TopicSpec.ofClock("any").settings())).hasSize(1);
     assertThat(usedIfOneExistsWith(Map.of("message.timestamp.type", "LogAppendTime"))).isEmpty();
