@@ -1,8 +1,10 @@
 package dev.weir.lab.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.formats.LocalRegistry;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Windows that were read without the registry's schema are read again once that proves to matter.
@@ -42,13 +45,14 @@ class SchemaMissesIT {
 
   private LocalRegistry registry;
   private Site site;
+  private ChildProcess node;
 
   @BeforeEach
   void open(@TempDir Path folder) throws Exception {
     registry = new LocalRegistry();
     site = new Site(folder, "2s", JOB.formatted(registry.address()));
     site.createInput(1, "LogAppendTime");
-    site.startNode("--roles", "reader,merger");
+    node = site.startNode("--roles", "reader,merger");
     site.awaitWindows(windows -> !windows.isEmpty());
   }
 
@@ -100,6 +104,39 @@ class SchemaMissesIT {
     registry.register(100, "AVRO", SCHEMA.formatted("items", "price"));
 
     awaitCorrectionWith("\"low\":7,");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: J-9, a late schema is forgotten if the ledger goes with its coordinator",
+      withExceptions = AssertionError.class)
+  void aLateSchemaIsAwaitedThoughTheLedgerIsLostWithItsCoordinator() throws Exception {
+    send(IntStream.of(1));
+    await().atMost(Site.PATIENCE).until(() -> has(site.topics().recounts(), "invalid_input"));
+    node.kill();
+    try (Admin admin = site.kafka().admin()) {
+      admin.deleteTopics(List.of(site.topics().recountLedger())).all().get();
+    }
+    site.startNode("--roles", "reader,merger");
+    site.awaitWindowsPast(System.currentTimeMillis());
+    long laterMs = System.currentTimeMillis() - Site.WINDOW_MS;
+    send(IntStream.of(1, 1));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                site.results(site.topics().recounts()).stream()
+                    .anyMatch(
+                        record ->
+                            record.json().get("window_start").asLong() >= laterMs
+                                && record.reasons().contains("invalid_input")));
+
+    registry.register(1, "AVRO", SCHEMA.formatted("items", "price"));
+    awaitCorrectionWith("\"low\":14,");
+    site.awaitWindowsPast(System.currentTimeMillis());
+
+    assertThat(has(site.topics().corrections(), "\"low\":7,")).isTrue();
   }
 
   /** An event of each id, whose numbers are 1 and 7. */
