@@ -228,6 +228,17 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aTotalDoesNotRunAcrossAChangeToAnotherTimeField() throws Exception {
+    log.change(store, 1, Log::inEventTime);
+    served.add(window(1).commit(), window(2).commit());
+    log.change(store, 4, file -> Log.inEventTime(file).replace("made", "paid"));
+    served.add(window(3).commit(), window(4).commit());
+
+    assertThat(total(1, 5).get("from").asLong()).isEqualTo(START + 3 * WINDOW);
+    assertThat(total(1, 5).get("clipped_by_change").asBoolean()).isTrue();
+  }
+
+  @Test
   void aLightSourceThatLostEveryEventDegradesATotal() throws Exception {
     String sources = Files.readString(Path.of("..", "examples", "pacing-sources.yaml"));
     log.change(store, 1, any -> sources);

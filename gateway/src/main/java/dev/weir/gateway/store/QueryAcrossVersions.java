@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.gateway.row.ResultLocation;
@@ -56,12 +57,19 @@ final class QueryAcrossVersions {
     boolean continues =
         last.endPositionMs() == next.firstPositionMs()
             && last.meaning().groups().equals(next.meaning().groups())
-            && last.query().isInEventTime() == next.query().isInEventTime()
+            && eventTimeOf(last).equals(eventTimeOf(next))
             && last.query().isSelective() == next.query().isSelective()
             && rankedWithin(last.query()).equals(rankedWithin(next.query()))
             && (before.windows().equals(after.windows())
                 || !(before.overlaps() || after.overlaps()));
     return continues && versions.add(next);
+  }
+
+  private static Optional<String> eventTimeOf(QueryResultHistory version) {
+    return Optional.of(version.query())
+        .filter(Query::isInEventTime)
+        .flatMap(Query::composition)
+        .map(how -> QueryMeaning.clockOf(version.job(), how));
   }
 
   /** The positions of the fields that a top-N is partitioned by, which decide who may read it. */
