@@ -101,6 +101,9 @@ final class ProtobufReader implements RecordReader {
   public boolean lacksNull(List<String> path) {
     FieldDescriptor field = type.findFieldByName(path.get(0));
     for (String name : path.subList(1, path.size())) {
+      if (field != null && field.isRepeated() && FieldPaths.indexIn(name) != FieldPaths.NO_INDEX) {
+        continue;
+      }
       boolean isMessage = field != null && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
       field = isMessage ? field.getMessageType().findFieldByName(name) : null;
     }

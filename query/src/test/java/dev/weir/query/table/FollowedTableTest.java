@@ -265,6 +265,21 @@ class FollowedTableTest {
   }
 
   @Test
+  void aPlainProtobufStringInAListIsTakenFromTheKeyUnlessItsItemIsAbsent() {
+    String columns = PROTO_COLUMNS.replace("optional string id", "string id");
+    RowParser listed =
+        parserOf(
+            IN_AFTER.replaceAll("after\\.(\\w+)", "'after[0].$1'"),
+            protobuf("message C { message V { %s } repeated V after = 2; }".formatted(columns)));
+
+    put(listed, bytes("8"), new byte[] {0x12, 3, 0x12, 1, 'y'}, 0);
+
+    assertThat(ownerOf("8", 0)).isEqualTo("y");
+    assertThat(rows.findableKeyOf(listed.parse(bytes("9"), new byte[0], 0, any -> null).cells()))
+        .isEmpty();
+  }
+
+  @Test
   void anAvroValueMaySayThatItsRowIsDeleted() {
     RowParser avro = parserOf(JOB, avro(AVRO_COLUMNS + ",{'name':'__deleted','type':'string'}"));
     put(avro, bytes("k"), bytes("\2\0027\6ann\2\12false"), 0);
