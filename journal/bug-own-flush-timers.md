@@ -34,6 +34,7 @@ A merger makes one more pass over the blocks of a window that skipped.
 
 **Formats.** A window that skips has method 25, which older builds decline to replay. Older decisions have none of the new figures, and replay as before.
 
-**What is left.** Until some group's batch has been met, only `UnmetBatches` allows for it. That is KNOWN-9. With hashed keys, a batch is not recognised in a partition that has only a few blocks.
+**What is left.** Until some group's batch has been met, only `UnmetBatches` allows for it. That is KNOWN-9. Where nearly every row is flagged, the rest still miss more often (BOUNDS-20): of 47,520 rows of `own-timers-uneven-dearer`, 13 were unflagged, and 11 of their sums held. With hashed keys, a batch is not recognised in a partition that has only a few blocks.
 
 **Tests.** `LumpsIT`: `averagesAllowForBatchesLikeThoseOfOtherGroups`, `averagesHoldThoughEachGroupFlushesOnItsOwnTimer` and `unflaggedSumsAndRatiosHold…`.
+The mutation `OUTLIERS_FORGOTTEN` now forgets pooled swings too, since they cover its spikes by themselves. Two traffics that were written to need a group's own memory alone did not.

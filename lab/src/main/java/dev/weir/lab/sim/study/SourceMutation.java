@@ -72,9 +72,9 @@ enum SourceMutation {
       "ofBlock",
       "tails --traffic heavy.few.alike.spread --read 5 --runs 10"),
   OUTLIERS_FORGOTTEN(
-      "merge/PhantomReachEstimator",
-      "history.outlier(group.number(), source)",
-      "0",
+      "merge/OutlierMemory",
+      "sums.skipsAny() ? residualsAfter(compiled, sums) : residuals",
+      "residuals",
       "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4");
 
   private static final String SKIPPING = "skipping --windows 2 --draws 6 --rate 20000 ";
