@@ -11,4 +11,6 @@ Proving the job's version before each cut would have made every partition's cuts
 
 **Cost.** Such windows are flagged `uncertain_cut`, and a bill must begin and end at boundaries that were read. A partition keeps one more entry each time that it falls quiet.
 
-**Test.** `AcceptedCutsTest.anEndThatWasRead…`.
+**What is left (CUT-3).** Before format 4 a result states no doubt about any cut, since older nodes would misread its decision. Bills ask the cuts themselves. Gateways could too, which has not been tried.
+
+**Tests.** `AcceptedCutsTest.anEndThatWasRead…`. `UncertainCutsIT.aResultOfFormat3…` is expected to fail.

@@ -17,7 +17,7 @@ ledger. A partial waits for its notes for as long as it would for the registry.
 **What is left.** An id that has no note of its own is found only when a later event uses it, since 2^31 ids cannot all be asked about. A note is lost if its
 ledger goes together with the coordinator, or after six days or 100,000 windows, when the window's decisions and by default its input are about to expire. Reading every
 window with an invalid event again for each new schema would need no notes. That lost: each ordinary change of a schema
-would open a week of totals. `weir recount` is right in all these cases.
+would open a week of totals. Doing so only once, when the ledger is new, has not been tried. `weir recount` is right in all these cases.
 
 **Why J-17 and J-29 have no fix.** Take a log in which an event names id 7, and a registry that denies 7 whenever a node
 asks. In one world the event is junk. In another the schema came and went while no node ran, or has yet to come. Every
@@ -25,4 +25,4 @@ byte that Weir can read is the same, so it gives one answer in all three. "Inval
 and would keep its window open for ever. Weir flags the window, leaves room for the events in the result's `high`, and corrects totals if the schema is
 registered again.
 
-**Tests.** `SchemaMissesIT.aLateSchemaIsAwaited…` and `LateSchemaWatcherTest`. `SchemaCacheTest` has the expected failure.
+**Tests.** `SchemaMissesIT.aLateSchemaIsAwaited…` and `LateSchemaWatcherTest`. `SchemaCacheTest` and `SchemaMissesIT` have the expected failures.

@@ -24,4 +24,4 @@ An empty topic that somebody made to be compacted is not taken for records that 
 for up to 5 s, and then its end, so it can overlook a few records in the middle of a very long one. Kafka's producers write
 by name, so running nodes add to a replacement until their next look, for about 10 s.
 
-**Tests.** `HandMadeTopicsIT`, `OwnRecordsTest` and `OthersTopicsIT.aJobThatReads…`.
+**Tests.** `HandMadeTopicsIT`, `OwnRecordsTest` and `OthersTopicsIT.aJobThatReads…`. `aRunningNodeAddsNothingToIt` is expected to fail.

@@ -51,8 +51,35 @@ class UncertainCutsIT {
 
   @Test
   void aBillOfFormat3AsksTheCutsForTheDoubtThatItsResultsDoNotState() throws Exception {
-    try (Site site = new Site(folder, "30s");
-        var producer = Impressions.producer(Map.of());
+    try (Site site = new Site(folder, "30s")) {
+      long fromMs = missACutInFormat3(site);
+      long toMs = fromMs + Site.WINDOW_MS;
+
+      var bill =
+          site.start(
+              "bill", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs);
+      assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
+      assertThat(bill.output())
+          .contains("--accept uncertain_cut")
+          .doesNotContain("Reading the input from");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: CUT-3, results before format 4 state no doubt about their cuts",
+      withExceptions = AssertionError.class)
+  void aResultOfFormat3IsFlaggedAtAnUncertainCut() throws Exception {
+    try (Site site = new Site(folder, "30s")) {
+      long fromMs = missACutInFormat3(site);
+
+      assertHasRoomFor(100, site, fromMs);
+    }
+  }
+
+  /** Gives the start of a published window whose end is in doubt. */
+  private long missACutInFormat3(Site site) throws Exception {
+    try (var producer = Impressions.producer(Map.of());
         var writer = site.kafka().producer(Map.of())) {
       start(site).node.kill();
       JobManifest first = JobManifest.read(site.kafka(), site.topics()).orElseThrow();
@@ -64,14 +91,7 @@ class UncertainCutsIT {
       send(producer, site, 100, fromMs);
       site.startNode();
       site.awaitWindowsPast(toMs);
-
-      var bill =
-          site.start(
-              "bill", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs);
-      assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
-      assertThat(bill.output())
-          .contains("--accept uncertain_cut")
-          .doesNotContain("Reading the input from");
+      return fromMs;
     }
   }
 
