@@ -12,4 +12,4 @@ It runs at the next `window` record, or at the log's end. A mark follows from th
 **Cost.** After damage, the export reads its whole topic and a shard's results, and then each lost window's input on one thread. It needs the rights of `weir recount`, and may read the recount ledger.
 Without them, or once the input has expired, it warns and goes on. If the damaged batch was a receipt, a punctual result is marked late.
 
-**Tests.** `ExportOfDamageIT`. An independent trial found that a removed query's last windows were still left out, since they close early. No test in the suite covers that part.
+**Tests.** `ExportOfDamageIT`. An independent trial found that a removed query's last windows were still left out, since they close early. `theRecountsOfARemovedQuery…` covers that.

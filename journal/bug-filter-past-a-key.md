@@ -11,4 +11,7 @@ The stand-in had also passed for a known value when an invalid event was held ag
 
 **Cost.** One more sum for each such filter, so it holds from format 5. A query that groups by `r` has no group for the event, and reports it as invalid.
 
+**What is left.** That event belongs in the null group. A stratum's name has no null, and giving it one would change partials, shards and every reader of a result's groups. That was not tried.
+`SqlMeaningTest.anInvalidEventIsInThatGroup…` is expected to fail.
+
 **Test.** `SqlMeaningTest.anInvalidEventCountsByAShorterKey…`, which gets the same answers with either key.

@@ -6,4 +6,4 @@ Found by a review of the limits. Which groups an overflowing window keeps depend
 
 **Cost.** Replay needs memory for each of those. Jobs of format 5 have snapshots of version 3. Jobs of format 4 keep version 2, which their older nodes can read, so replay still declines their windows that were open across a restart with another heap. A history keeps its last 32 changes.
 
-**Tests.** `ComposedReplayTest.crowdedWindowsAreReplayed…` and `ComposerReplicaTest.aLedgerHasTheRooms…`. It was not tried on real processes.
+**Tests.** `ComposedReplayTest.crowdedWindowsAreReplayed…` and `ComposerReplicaTest.aLedgerHasTheRooms…`. `aLedgerOfFormat4…` is expected to fail. It was not tried on real processes.

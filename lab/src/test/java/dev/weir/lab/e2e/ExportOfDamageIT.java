@@ -108,6 +108,74 @@ class ExportOfDamageIT {
     }
   }
 
+  /** The change closes them early, while an open transaction makes them need recounts. */
+  @Test
+  void theRecountsOfARemovedQuerysLastWindowsAreMadeAgain() throws Exception {
+    String text =
+        """
+        topic: impressions
+        shards: 1
+        lateness: 12s
+        fields: {sold: {type: timestamp}}
+        queries:
+          timed: {sql: "SELECT COUNT(*) AS n FROM impressions GROUP BY TUMBLE(sold, INTERVAL '4' SECOND)"}
+          plain: {sql: "SELECT COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND)"}
+        """;
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        Site site = new Site(folder, "2s", text, kafka.settings());
+        var producer =
+            Impressions.producer(
+                Map.of(
+                    "bootstrap.servers",
+                    kafka.bootstrap(),
+                    "transactional.id",
+                    "open",
+                    "transaction.timeout.ms",
+                    600_000))) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(windows -> windows.size() > 6);
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(site.input(), "{}")).get();
+      Path without = site.write("without.yaml", site.jobText().replaceAll("  timed:.*\n", ""));
+      Site.succeed(site.start("apply", "--force", "--job", without));
+      long changeMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
+      long endMs = changeMs - changeMs % 4000;
+      producer.send(new ProducerRecord<>(site.input(), "{\"sold\":%d}".formatted(endMs - 1))).get();
+      site.awaitWindows(all -> all.stream().anyMatch(each -> each.windowStart() >= changeMs));
+      producer.commitTransaction();
+      String recounts = site.topics().recounts();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  site.results(recounts).stream()
+                      .anyMatch(
+                          each -> each.text().contains("timed") && each.windowEnd() == endMs));
+      node.stop(Site.PATIENCE);
+      List<JsonNode> whole = exportedRecountEnding(site, "whole", endMs);
+
+      damageBatches(logOf(kafka, 0, recounts), batch -> !batch.isControlBatch());
+
+      assertThat(exportedRecountEnding(site, "lost", endMs)).isEqualTo(whole);
+    }
+  }
+
+  private static List<JsonNode> exportedRecountEnding(Site site, String into, long endMs) {
+    return exportUntil(
+        site,
+        "timed",
+        into,
+        rows -> {
+          rows.removeIf(
+              row ->
+                  row.get("source").asText().equals("result")
+                      || row.get("window_end").asLong() != endMs);
+          return rows.stream().anyMatch(row -> row.get("kind").asText().equals("window"));
+        });
+  }
+
   private static void haveAWindowCorrected(Site site) throws Exception {
     long endMs =
         site.results(site.topics().recounts()).stream()
@@ -195,9 +263,15 @@ class ExportOfDamageIT {
 
   private static List<JsonNode> exportUntil(
       Site site, String into, Predicate<List<JsonNode>> areEnough) {
+    return exportUntil(site, "pacing", into, areEnough);
+  }
+
+  private static List<JsonNode> exportUntil(
+      Site site, String query, String into, Predicate<List<JsonNode>> areEnough) {
     List<JsonNode> rows = new ArrayList<>();
     try (var export =
-        site.start("export", "--namespace", site.topics().namespace(), "--into", into)) {
+        site.start(
+            "export", "--namespace", site.topics().namespace(), "--query", query, "--into", into)) {
       await().atMost(Site.PATIENCE).until(() -> export.output().contains("Exporting to"));
       try (var feed =
           new CommittedRecordReader<>(
