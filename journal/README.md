@@ -195,7 +195,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`AND` did not guard a division](bug-and-does-not-guard.md)
 - [Another job's partials](bug-another-jobs-partials.md)
 - [`weir apply` refused the file that its job already had](bug-apply-own-file.md)
-- [weir apply may not finish under faults with very short panes (APPLY-1)](bug-apply-with-short-panes.md)
+- [weir apply did not finish under faults with very short panes (APPLY-1)](bug-apply-with-short-panes.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
 - [An Avro schema with a hyphen in its namespace could not be read](bug-avro-names.md)
 - [A backlog outran the rollups (ROLLUPS-2)](bug-backlog-outran-rollups.md)
@@ -203,7 +203,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](bug-bare-avro-beside-registry.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [SAMPLING-7: a batch of a few groups was remembered as one group's share](bug-batch-of-a-few-groups.md)
-- [SAMPLING-2, SAMPLING-3 and SAMPLING-4: bounds missed when a lump was skipped whole](bug-batch-of-every-group.md)
+- [SAMPLING-2: totals over groups missed when one batch held some of every group](bug-batch-of-every-group.md)
 - [One batch of long names cost a window its recount (STRESS-8)](bug-batch-of-long-names.md)
 - [SAMPLING-3: percentiles missed when slow requests came in one batch](bug-batch-of-slow-requests.md)
 - [SAMPLING-8 and 9: bounds missed until a sample had met a batch, and averages always](bug-batches-not-yet-met.md)
@@ -214,6 +214,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A bill read all results of a job that began in the past (J-43)](bug-bill-read-the-whole-backlog.md)
 - [Debezium's Avro delete of row 25 blanked row 2 (TABLES-13)](bug-binary-delete-hits-another-row.md)
 - [Debezium's `__deleted` was ignored in Avro (TABLES-3)](bug-binary-deleted-flag.md)
+- [With a blank pick, the dashboard's charts dropped null or empty text](bug-blank-pick-in-charts.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
 - [A breakdown had no row for a part that lost every event (TOLERANCE-2)](bug-breakdown-lacks-a-lost-part.md)
 - [A breakdown with many values had no recount (STRESS-5)](bug-breakdown-too-large.md)
@@ -223,11 +224,12 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Prometheus' total was clipped by a change of the job, with no sign (ROLLUPS-7)](bug-clipped-gauges.md)
 - [One broker's clock was ahead for a moment](bug-clock-ahead.md)
 - [A node ended itself when its clock jumped](bug-clock-jump-ends-node.md)
+- [One refused clock topic ended a node's votes on the time](bug-clock-topic-refused-for-ever.md)
 - [A full temporary folder ended a node at its first zstd batch (STRESS-7)](bug-codec-needs-disk.md)
 - [Campaign ids with one hash code stopped all results (PACING-1)](bug-colliding-names.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](bug-commit-order.md)
 - [A commit that Kafka's client sends again](bug-commit-sent-again.md)
-- [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1)](bug-compacted-table-row.md)
+- [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1, J-1, J-2, J-3, J-4)](bug-compacted-table-row.md)
 - [A composed row had no room for the events that its window missed](bug-composed-row-tight-over-missing.md)
 - [A composed window could be taken for a plain one of the version before](bug-composed-window-taken-for-plain.md)
 - [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
@@ -308,6 +310,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Recounting a flood of names ended a small node, and ignored `--cpus`](bug-flood-ends-a-small-node.md)
 - [One address's TLS handshakes could take all of a gateway's threads (J-52)](bug-flood-of-handshakes.md)
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
+- [Totals added two definitions of a followed column (TABLES-40)](bug-followed-column-meaning.md)
 - [A forced election left no doubt if no broker restarted (J-25)](bug-forced-election-unwatched.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [Totals, bills and queries disagreed about what is whole](bug-four-tolerances.md)
@@ -317,6 +320,8 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A gateway that outlived its job barred the next one (OPERATOR-13)](bug-gateway-outlived-its-job.md)
 - [A gateway went on serving a job that had been removed (J-68)](bug-gateway-outlives-job.md)
 - [The gateway judged transactions by a weaker rule than Kafka's](bug-gateway-transaction-rule.md)
+- [A token's grants were compared as spelt (GATEWAY-40)](bug-grants-as-spelt.md)
+- [A group that is repeated `{0}` times was extracted as empty text (REGEXP-1)](bug-group-repeated-no-times.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
 - [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
 - [One gzip batch of 160 kB ended a node](bug-gzip-members.md)
@@ -341,13 +346,17 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [One junk record without a key spoilt a table for good (J-53)](bug-keyless-junk-row.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
 - [A publisher that died just after a version's last commit hid the next version's results](bug-last-receipt-left-open.md)
+- [A node whose last save failed let its results expire](bug-last-save-failed-unheld.md)
 - [A removed query's last windows in event time were never recounted (CHANGE-1)](bug-last-windows-of-a-query.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
 - [A bill and a total disagreed on a source's late event that adds 0 (J-14)](bug-late-event-that-adds-nothing.md)
 - [A changed query's first recount counted late events again (CHANGE-3 and CHANGE-4)](bug-late-events-counted-twice.md)
 - [A refused bill was given once its late events had expired](bug-late-events-expire-unread.md)
+- [Totals and bills missed late events that were missing but not "unread" (ROLLUPS-30)](bug-late-events-missing.md)
+- [Bills and totals overlooked late events that no result counts (LATE-2 to LATE-4)](bug-late-events-uncounted.md)
 - [A bill missed late events that no reader had seen](bug-late-events-unread.md)
 - [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
+- [A bill gave a limit on its late events as their number](bug-late-limit-as-count.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
 - [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
 - [Late records hid a deletion from `weir query` (J-30)](bug-late-records-hide-deletion.md)
@@ -364,15 +373,17 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Very long names ended every gateway (STRESS-4)](bug-long-names-ended-gateways.md)
 - [Runs of strays that outnumber their group were missed (BOUNDS-11)](bug-long-runs-of-strays.md)
 - [A token for a year was accepted on its last day (J-51)](bug-long-token-on-its-last-day.md)
+- [Damage made a losing proposal the job, and every window came twice](bug-losing-proposal-after-damage.md)
 - [FAILOVER-6: a deposed leader was believed about a loss](bug-loss-by-deposed-leader.md)
 - [A tail that was lost during an upgrade from format 3 left no doubt (J-13)](bug-loss-during-upgrade.md)
 - [A node that ran through a restore left time that could never be billed (OPERATOR-5)](bug-losses-after-restore.md)
 - [Losses went unnoticed without the optional rights (J-7)](bug-losses-without-rights.md)
 - [Raising the format cost SUM(cost / 100.0) its totals and bills (MEANING-2)](bug-lossless-quotient-raised.md)
+- [Before Kafka 4, a gateway could serve an aborted result (MARKER-1)](bug-lost-abort-marker.md)
 - [Today's rows were applied to the past after two topics were lost (OPERATOR-9)](bug-lost-copy-mark.md)
 - [By arrival, a stop that lost both the cuts and the input was billed as zero](bug-lost-cuts-and-input.md)
 - [By arrival, lost cuts were made afresh, and bills changed](bug-lost-cuts.md)
-- [A damaged or deleted doubt no longer stopped a bill](bug-lost-findings.md)
+- [A damaged or deleted doubt no longer stopped a bill (J-6)](bug-lost-findings.md)
 - [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
 - [Rollups that Kafka lost were not made again](bug-lost-rollups-not-made-again.md)
 - [One source's loss stopped every composed query's recount (J-60)](bug-lost-source-stops-composed.md)
@@ -398,7 +409,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A node exited when Kafka had fenced all its brokers for a moment](bug-no-brokers.md)
 - [`weir status` said that a busy topic held no events](bug-no-input-on-a-busy-topic.md)
 - [`null_if: [-1]` missed `-1.0` (VALUES-3)](bug-null-if-by-value.md)
-- [Polars cannot open a block with a null group (BLOCKS-1)](bug-null-index-in-blocks.md)
+- [Polars could not open a block with a null group (BLOCKS-1)](bug-null-index-in-blocks.md)
 - [A row with a null `ON` column took another row's events (TABLES-1)](bug-null-join-column.md)
 - [An expression that fails was "not null" (VALUES-22)](bug-null-test-of-a-failure.md)
 - [`SQL_TSI_MICROSECOND` dropped the fraction of a second (UNITS-1)](bug-odbc-time-unit.md)
@@ -415,7 +426,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Blocks overlapped their buffers, against Arrow's format](bug-overlapping-buffers.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [Recounts that were owed were never made once recounts were turned off](bug-owed-recounts.md)
-- [Averages miss when each group flushes on its own timer (SAMPLING-10)](bug-own-flush-timers.md)
+- [SAMPLING-10: averages missed when each group flushed on its own timer](bug-own-flush-timers.md)
 - [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
 - [`pace` was below what was spent, just after a change of a query in event time (GATEWAY-5)](bug-pace-beside-a-change.md)
 - [`pace` missed a lost burst that arrived within a window's lateness](bug-pace-in-a-late-burst.md)
@@ -427,22 +438,28 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A partition that was added before a new source began cost windows their recounts (TABLES-17)](bug-partition-before-new-source.md)
 - [A pattern that ignored case never finished compiling](bug-pattern-never-compiled.md)
 - [A paused job's last quarter was never saved (ROLLUPS-1)](bug-paused-jobs-last-quarter.md)
-- [A composed window's percentile of a decimal missed by its last digit](bug-percentile-scaled-twice.md)
+- [A composed window's percentile of a decimal missed by its last digit (J-21)](bug-percentile-scaled-twice.md)
 - [No rescue plan reached any node while brokers were split](bug-plans-stay-with-deposed-leader.md)
 - [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](bug-producer-stays-with-deposed-leader.md)
+- [Running gateways took in recounts ever later (QUORUM-31)](bug-proofs-starved-recounts.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](bug-protobuf-editions.md)
+- [The key did not supply a plain Protobuf id whose path has an index](bug-protobuf-id-in-a-list.md)
 - [A Protobuf table whose id was only in the key no longer joined (TABLES-27)](bug-protobuf-id-in-key.md)
 - [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
 - [`weir query` put events in other windows than the job](bug-query-after-clock-step.md)
 - [weir query --within says "Exact" though its search for late events was cut short (TOLERANCE-3)](bug-query-cuts-late-search.md)
+- [`weir query` joined rows that the job had recorded as unknown](bug-query-forgets-unknown-rows.md)
+- [`weir query` took an added source's remade topic for an empty one](bug-query-of-a-remade-added-source.md)
 - [`weir query` took a topic that was made again for an empty one](bug-query-of-a-remade-topic.md)
 - [`weir query` took a stale row of one table if it also joined one of the job's](bug-query-one-time-for-all-tables.md)
 - [weir query overran --within (J-44)](bug-query-overruns.md)
 - [`weir query` joined today's rows to the past (J-11)](bug-query-present-rows.md)
+- [`weir query` joined the wrong one of two rival rows](bug-query-rival-written-again.md)
+- [`weir query` joined a row that was added long after the event](bug-query-row-added-later.md)
 - [`weir query` was "exact" after part of its search for late events (TOLERANCE-3)](bug-query-search-cut-short.md)
 - [`weir query --within` did not end while the registry was down (CONNECTORS-1)](bug-query-waits-for-registry.md)
 - [Three of seven brokers passed for a majority](bug-quorum-of-five.md)
@@ -450,13 +467,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A quotient inside CASE or COALESCE was rounded in each event (UNIONS-2)](bug-quotient-in-choice.md)
 - [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
 - [Events too rare for a sample to show (BOUNDS-1, BOUNDS-8, KNOWN-9, KNOWN-22)](bug-rare-events.md)
+- [The dashboard showed a ratio of two amounts as money, a million times too small](bug-ratio-shown-as-money.md)
 - [A deposed leader sent a reader back to the start](bug-reader-sent-back.md)
 - [A merger was ready though nothing was published (OPERATOR-12)](bug-ready-without-results.md)
 - [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
 - [Retention deleted a test's record (J-79)](bug-record-from-1970.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
 - [A recount that one gateway passed over was used by none (STRESS-6)](bug-recount-passed-over.md)
-- [A recount can be refused during a split (QUORUM-3)](bug-recount-refused-in-a-split.md)
+- [A recount was refused during a split (QUORUM-3)](bug-recount-refused-in-a-split.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
 - [Composed recounts were not written again if the composers' ledger was deleted with them](bug-recounts-and-ledger-deleted.md)
 - [Nodes that always shed finished no recounts (J-62)](bug-recounts-at-the-edge.md)
@@ -467,12 +485,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
 - [A release lacked the `./weir` that its manual runs](bug-release-lacks-launcher.md)
 - [Removing a query in event time could stop every merger](bug-removed-query-by-other-fields.md)
+- [A repaired topic passed for one that nodes created, and was deleted](bug-repaired-topic-passed-for-own.md)
 - [REGEXP_REPLACE split a character after an empty match (VALUES-20)](bug-replace-splits-emoji.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
 - [COMPOSE-21: replay declined a crowded window whose composer's heap had changed](bug-replay-after-a-change-of-heap.md)
 - [J-63: replay declined the windows that an older build had sampled](bug-replay-after-an-upgrade.md)
 - [Replay held every decision](bug-replay-memory.md)
-- [Replay never ends if the job is changed meanwhile (REPLAY-1)](bug-replay-past-a-seal.md)
+- [Replay never ended if the job was changed meanwhile (REPLAY-1)](bug-replay-past-a-seal.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [Replay ended at a window whose rows were gone (TABLES-20)](bug-replay-without-rows.md)
 - [J-10: replicas that were cut off together vouched for each other](bug-replicas-cut-off-together.md)
@@ -532,7 +551,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
 - [A window saw a stale row of a table, on the word of a deposed leader (P59)](bug-stale-table-row.md)
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
-- [Timestamps from before a job's first start were believed (J-31)](bug-stamps-before-first-start.md)
+- [Timestamps from before a job's first start are believed (J-31)](bug-stamps-before-first-start.md)
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](bug-stand-in-with-other-events.md)
 - [Three kinds of wrong result of 0.2.0 were still believed (STORED-1)](bug-stored-more-evidence.md)
 - [The fix of SQL's scopes kept some stored jobs from opening (STORED-4)](bug-stored-names-refused.md)
@@ -558,6 +577,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A table's rows stayed unknown after brokers denied its topic for a moment](bug-table-topic-denied.md)
 - [`weir tail` leaves out added shards (TAIL-1)](bug-tail-raised-shards.md)
 - [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
+- [Process tests that assumed what they should have awaited](bug-tests-that-raced.md)
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 - [By arrival, a new process took the time from one broker](bug-time-from-one-broker.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
@@ -566,6 +586,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A topic that became another program's was still changed and deleted (J-5)](bug-topics-taken-later.md)
 - [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
 - [A power cut in a version's last commit stopped the shard for good](bug-torn-last-commit.md)
+- [A total ran across a change to another time field](bug-total-across-time-fields.md)
 - [A total lost its past when a field's limits changed (ROLLUPS-8)](bug-totals-across-a-change-of-sign.md)
 - [An upgrade lost the right totals of three kinds of query (STORED-5)](bug-totals-lost-at-raise.md)
 - [A removed query's totals were not found](bug-totals-of-a-removed-query.md)
@@ -577,6 +598,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Totals took numbers and times in groups for text](bug-typed-group-values.md)
 - [KNOWN-22: a first abort was flagged, but outside the bound](bug-unanswered-abort-check.md)
 - [A total with no rows hid an uncertain cut](bug-uncertain-cut-without-rows.md)
+- [A node exited when its group's coordinator was cut off (QUORUM-30)](bug-unconnected-coordinator.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - [One unfit source kept every node from starting (TABLES-18)](bug-unfit-source-stops-start.md)
 - [`WHERE` did not guard an expression in a lookup's `ON`](bug-unguarded-lookup-key.md)
