@@ -9,7 +9,10 @@ Found by an independent trial of topics' ownership.
 **Fix.** A topic is deleted or compacted unread only if every setting that no repair makes is Weir's, and its `segment.ms` is not in whole days, as templates have it (`TopicSpec.wasSurelyUsedFor`).
 Reading every topic would have had a node read partials at full speed after each change of the job.
 
-**Cost.** `weir remove` now always reads the job topic, the sums, the rollups and tables' histories, for up to 5 s each. One with junk in it is kept.
+An independent trial showed that one junk record then kept Weir's own job topic, so that the next job of its name revived the removed one.
+So a topic is also deleted if it has all of Weir's settings and begins with a record of Weir's (`junkDoesNotKeepAJobTopic…`).
+
+**Cost.** `weir remove` reads other topics for up to 5 s each, and keeps one with junk in it.
 
 **What is left.** A new job still shares a one-partition `NAME.job` that has other records, and changes its settings. It then keeps them for ever.
 

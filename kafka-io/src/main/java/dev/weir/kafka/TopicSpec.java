@@ -204,11 +204,7 @@ public record TopicSpec(
    */
   public boolean wasUsedFor(Config topic) {
     Map<String, String> lacking = lackedBy(topic);
-    ConfigEntry segment = topic.get("segment.ms");
-    return lacking.size() <= 2
-        && (!lacking.containsKey("segment.ms")
-            || (segment != null
-                && segment.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG));
+    return lacking.size() <= 2 && (!lacking.containsKey("segment.ms") || setsSegment(topic));
   }
 
   /**
@@ -221,6 +217,16 @@ public record TopicSpec(
         && segmentMs % Duration.ofDays(1).toMillis() != 0
         && Stream.of("segment.ms", "segment.bytes", "unclean.leader.election.enable")
             .noneMatch(lackedBy(topic)::containsKey);
+  }
+
+  /** Whether a topic has all of these settings, and no {@code segment.ms} that they lack. */
+  public boolean matchesInFull(Config topic) {
+    return lackedBy(topic).isEmpty() && preferred.containsKey("segment.ms") == setsSegment(topic);
+  }
+
+  private static boolean setsSegment(Config topic) {
+    ConfigEntry segment = topic.get("segment.ms");
+    return segment != null && segment.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
   }
 
   private Map<String, String> lackedBy(Config topic) {

@@ -110,7 +110,9 @@ final class HandMadeTopics {
 
   private boolean mayDelete(TopicSpec spec) {
     try {
-      return settingsOf(spec).filter(spec::wasSurelyUsedFor).isPresent()
+      Optional<Config> config = settingsOf(spec);
+      return config.filter(spec::wasSurelyUsedFor).isPresent()
+          || (config.filter(spec::matchesInFull).isPresent() && !beginsWithOthers(spec.name()))
           || !search(spec.name(), new HashMap<>());
     } catch (UnknownTopicOrPartitionException gone) {
       return false;
@@ -126,6 +128,16 @@ final class HandMadeTopics {
           hasOthers(reader, positions::get, ends) || endsWithOthers(reader, positions, ends);
       positions.putAll(ends);
       return isFound;
+    }
+  }
+
+  private boolean beginsWithOthers(String topic) {
+    try (TopicReader reader = reader()) {
+      List<TopicPartition> partitions = reader.partitionsOf(topic);
+      Map<TopicPartition, Long> starts = reader.starts(partitions);
+      Map<TopicPartition, Long> afterFirst = new HashMap<>(reader.ends(partitions));
+      afterFirst.replaceAll((its, end) -> Math.min(end, starts.get(its) + 1));
+      return hasOthers(reader, starts::get, afterFirst);
     }
   }
 

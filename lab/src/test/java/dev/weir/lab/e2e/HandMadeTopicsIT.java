@@ -110,6 +110,15 @@ class HandMadeTopicsIT {
   }
 
   @Test
+  void junkDoesNotKeepAJobTopicThatNodesCreated() throws Exception {
+    startJob();
+
+    writeAnOrder(topics.job());
+
+    assertThat(removable()).contains(topics.job());
+  }
+
+  @Test
   void norDoesOneWhoseCommonSettingsAreWeirsOnceItIsRepaired() throws Exception {
     List<String> others = List.of(topics.job(), topics.decisions(), topics.rollups());
     Map<String, String> template =
