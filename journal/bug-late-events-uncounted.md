@@ -8,7 +8,9 @@ Found by an independent trial of bills. Each time, 500 of a window's 1,500 event
 | LATE-4 | The later result that counted them was damaged | A window with no result was taken to have counted none | A bill searches the input from the first such window |
 | LATE-3 | The query had been replaced or renamed, and the input had expired | Only a query's own later windows count its late events | None |
 
-**Cost.** A bill reads more input while a later window has no result.
+An independent trial showed that the search passed over every such window once the input of the first had expired. It now covers whatever is left of them.
+
+**Cost.** A bill reads more input while a later window has no result. If some of that input has expired, late events may count twice against its tolerance.
 
 **What is left.** Totals stay exact under LATE-3 and LATE-4, and so do bills once the input has expired. No fix was built. A gateway reads no input, so it could only degrade them all:
 every total of a replaced query for good, and every earlier total whenever results come out of order. A real fix has nodes go on counting for a retired query, and recount a window whose result is lost.

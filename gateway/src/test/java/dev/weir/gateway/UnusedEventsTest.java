@@ -208,6 +208,9 @@ class UnusedEventsTest {
     var bill = new ExactSums(store, query, List.of(query.measures().get(0).numerator()), range);
 
     assertThat(bill.lateCountedToMs(range)).isEqualTo(START + 20 * WINDOW);
+    bill.takeLateEstimatesAfter(range);
+    assertThat(bill.lateCountedToMs(range)).isEqualTo(START + 30 * WINDOW);
+    assertThat(bill.lateSearchFromMs(range)).isEqualTo(START + 20 * WINDOW);
   }
 
   @Test

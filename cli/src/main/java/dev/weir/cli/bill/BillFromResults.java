@@ -116,7 +116,7 @@ public record BillFromResults(
     }
     if (query.isInEventTime() && bill instanceof Bill.Composed composed) {
       for (Stretch closed : exact.covered()) {
-        long endMs = OldData.readFor(() -> exact.lateCountedToMs(closed));
+        long endMs = OldData.readFor(() -> exact.lateSearchFromMs(closed));
         composed.countLateSince(kafka, closed, closeOf.applyAsLong(endMs), stored);
       }
     }

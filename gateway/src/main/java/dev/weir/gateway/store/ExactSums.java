@@ -196,6 +196,17 @@ public final class ExactSums {
         .min(Long::compare);
   }
 
+  /**
+   * Where a search of the input for a stretch's late events must begin. A window with no result has
+   * no estimate to take, so the search covers it even if that counts later ones twice.
+   */
+  public long lateSearchFromMs(Stretch stretch) {
+    var counted = new Stretch(stretch.toMs, lateCountedToMs(stretch));
+    return lineage.versions().stream()
+        .flatMap(each -> firstUncounted(each, within(each, counted)).stream())
+        .reduce(counted.toMs, Math::min);
+  }
+
   /** In event time, the first window that lacks a shard's result, and so that one's late events. */
   private static Optional<Long> firstUncounted(QueryResultHistory history, Stretch own) {
     if (!history.query().isInEventTime()) {
