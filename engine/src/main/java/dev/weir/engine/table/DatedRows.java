@@ -150,7 +150,7 @@ final class DatedRows {
     } else if (hasChanged || hasGrown() || lostUntilMs > 0) {
       state(parser.lostOfAnyJoinKey(), 0, firstMs);
     } else { // As in a job, the only rows that a table has had hold before it was filled too.
-      rows.allVersions().toList().forEach(row -> state(row, 0, firstMs));
+      rows.restateAll().toList().forEach(row -> state(row.cells(), 0, row.fromMs()));
     }
   }
 

@@ -41,7 +41,7 @@ class DatedRowsTest {
   void aRowThatIsAddedAfterTheFillIsAChange() {
     put(0, "a", "acme");
     put(2, "b", "bolt");
-    assertThat(owners("b", -1)).containsExactly("bolt");
+    assertThat(owners("b", -1, 1, 3)).containsExactly("bolt", "bolt", "bolt");
 
     put(25, "c", "zeta");
 
