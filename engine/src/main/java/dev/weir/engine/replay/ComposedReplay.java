@@ -6,6 +6,7 @@ import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.compose.RoomHistory;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.CompiledJobVersions;
@@ -14,6 +15,7 @@ import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -224,8 +226,14 @@ final class ComposedReplay {
   /** A pane's method says only which build merged it, and another may have composed it. */
   private boolean dependsOnTheBuild(ComposedWindow window) {
     long openMs = window.composition().openMs(window.endMs());
-    return buildsDifferMs.getOrDefault(window.query(), Long.MIN_VALUE)
-        >= history.jobAt(openMs).windowOf(openMs);
+    Job first = history.jobAt(openMs);
+    // Older builds kept the panes from before a change to how a followed column is read.
+    boolean mayLackKeptPanes =
+        window.result().eventsMissing().isEmpty()
+            && !FollowedTable.of(history.jobAt(window.closeMs() - 1))
+                .containsAll(FollowedTable.of(first));
+    return mayLackKeptPanes
+        || buildsDifferMs.getOrDefault(window.query(), Long.MIN_VALUE) >= first.windowOf(openMs);
   }
 
   boolean isAskedFor(long startMs) {
