@@ -362,6 +362,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Late records hid a deletion from `weir query` (J-30)](bug-late-records-hide-deletion.md)
 - [A late schema was forgotten (J-9), and one that no node saw is junk (J-17, J-29)](bug-late-schema-forgotten.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](bug-late-schema-totals.md)
+- [A bill searches for late events by producers' timestamps (LATE-5, open)](bug-late-search-by-stamps.md)
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
 - [`weir recount` said that a whole source had lost input (OPERATOR-11)](bug-light-source-recount.md)

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Events that come too late show in the totals and bills that lack them, and in {@code status}. */
 class LateEventsIT {
@@ -188,6 +189,31 @@ class LateEventsIT {
       assertRefused(site, windowMs, windowMs + 1, sent + " later records are deleted");
       assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
           .contains("events are left out");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: LATE-5, with no decision a bill searches by producers' timestamps",
+      withExceptions = AssertionError.class)
+  void aBillFindsALateEventWithAnOldStampOnceDecisionsHaveExpired() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      List<WindowSummary> windows =
+          site.awaitWindows(all -> !all.isEmpty() && all.get(all.size() - 1).reasons().isEmpty());
+      long windowMs = windows.get(windows.size() - 1).windowStart();
+      site.awaitWindowsPast(windowMs + Site.WINDOW_MS);
+      node.kill();
+      String late = "{\"shop\":\"a\",\"sold\":" + windowMs + "}";
+      producer.send(new ProducerRecord<>(site.input(), 0, windowMs, null, late)).get();
+
+      site.expire(site.topics().decisions());
+
+      assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
+          .contains("1 events are left out")
+          .doesNotContain("Reading the input");
     }
   }
 
