@@ -261,3 +261,22 @@ at about 50 a second. Its second form held at `b3d01f95` too, and so proved litt
 The batch now has two records, and ends a node of `b3d01f95` at once. Its 4,096 colliding names are too few to stop that build.
 
 `power-change` and `lost-ledger` were not run at `b3d01f95`. The outage in `lost-ledger` is 40 s, so it does not reach the ten minutes beyond which owed windows used to be dropped.
+
+## Every scenario, at `72a1e223`
+
+An independent trial ran all 39 with seed 170931, three or four at a time on 11 crowded cores, so timed promises had few checks.
+Its own checker read 42 records. None of 1,836,710 exact values was wrong, 99.93% of bounds held, and no result was lost, revised or repeated.
+Only 12 scenarios broke nothing.
+
+| Broken | Where | Cause |
+|---|---|---|
+| P48, P49, P97, P100, P111 | 26 scenarios | [Gateways took in recounts late](bug-proofs-starved-recounts.md). Fixed |
+| P5 | `deposed`, `arrival` | [A node exited with its coordinator](bug-unconnected-coordinator.md). Fixed |
+| P3, P39, P109 | `power-input` | Kafka lost input that it had not flushed, as above |
+| P18 | `lost-ledger` | A punctual result was marked late, on crowded cores |
+| P41, P48 | `backlog` | The judge holds a whole query to the tolerance, and Weir each group. Needless flags were probably TOLERANCE-5 |
+| P10, P13, P38, P40, P45, P59 | `sources-and-table` | A table's rows stayed unknown, and flagged, for 35 s after an outage, where the judge allows 15. On calmer cores it broke only P29, by 133 ms |
+| P28 | `slow` | One window came 40 s after its close. Not traced (AUDIT-10) |
+
+With both fixes, at `aabc60ce`, eight were run again with seed 170977: `deposed`, `arrival`, `change`, `slow`, `chaos`, `transactions`, `power-commits` and `lost-source`.
+Only `chaos` broke a promise: P41, with a bill that was refused for 29 invalid events. That is probably the tolerance of each group again.

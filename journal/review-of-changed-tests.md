@@ -155,3 +155,14 @@ Two tests failed on a machine at a load of 140 to 190. The reviewer replaced the
 |---|---|---|
 | `SlowEventTest` | A limit of a second became a ratio of CPU times. The test of progress reached only the new automaton | The limit is back, in `SlowEventIT`, on cores of its own. Backtracking and RE2/J each have a test of progress, which fails if they note none |
 | `PartitionCountIT` | It compared topic ids itself, so one assertion could not fail | It calls the merger's rule, and fails if that ignores the id |
+
+## The changes from `72a1e223` to `f59e834d`
+
+An independent reading found all as strict or stricter, but for these.
+
+| Commit | Verdict |
+|---|---|
+| `c26b9e02` | Weaker. Pooled swings hid the mutation that forgets a group's outliers, so it now forgets both. None removes only the group's own |
+| `8c3d13c7` | Two demands on a first window's width are back, but as expected failures of BOUNDS-10 |
+| `c82a5f5e` | Narrower, and acceptable: `LateEventsIT` sends up to five batches until a result has counted one |
+| `cceea00e`, earlier | `OtherGroupsAmountsTest` shows borrowing with profits of 3 and 90, and its absence with 3 and 4. With 90 those rows differ, since other groups' amounts show as a power of ten |
