@@ -26,7 +26,7 @@ But it also changes how far apart two events seem. Of two with one id, sent one 
 Both were billed, and the bill said that it was exact. `UniqueIT` has that as an expected failure. In trial 3 the total and `weir recount` were wrong too, and the copy's window had no flag.
 There the two were 10.5 s apart with a `within` of 10 s, so only the rounding to windows made one a copy.
 
-It is not fixed, since no small fix is safe:
+No small fix was safe. The last of these [was built later](../decisions/copies-in-doubt.md):
 
 | Option | Why not yet |
 |---|---|

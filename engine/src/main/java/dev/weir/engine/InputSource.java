@@ -1,8 +1,10 @@
 package dev.weir.engine;
 
 import dev.weir.core.arrival.edge.CutDoubt;
+import dev.weir.core.arrival.edge.CutPlace;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.merge.MergeDecision;
+import java.util.List;
 
 /**
  * A job's input topic, divided into windows either by its brokers' stamps or by recorded cuts.
@@ -27,6 +29,13 @@ public interface InputSource extends AutoCloseable {
   /** How far a past boundary's cuts may be from where the log then ended. */
   default CutDoubt doubtAt(long boundaryMs) {
     return CutDoubt.NONE;
+  }
+
+  /**
+   * By partition, one source's cuts. It has none if brokers stamp it, or if that time is to come.
+   */
+  default List<CutPlace> cutsAt(int source, long boundaryMs) {
+    return List.of();
   }
 
   /**

@@ -165,5 +165,6 @@ public record BillFromResults(
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
+    BillEdges.ofCopiesInDoubt(OldData.readFor(exact::copiesInDoubt)).ifPresent(stored::note);
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.engine.arrival;
 
 import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.edge.CutDoubt;
+import dev.weir.core.arrival.edge.CutPlace;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.job.Misreading;
 import dev.weir.core.merge.MergeDecision;
@@ -18,6 +19,7 @@ import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -122,12 +124,24 @@ public final class ArrivalWindowInput implements InputSource {
 
   @Override
   public CutDoubt doubtAt(long boundaryMs) {
+    return pastCutsAt(boundaryMs).stream()
+        .map(CutPlace::doubt)
+        .reduce(CutDoubt.NONE, CutDoubt::plus);
+  }
+
+  @Override
+  public List<CutPlace> cutsAt(int source, long boundaryMs) {
+    boolean isToCome = boundaryMs > setup.clock().nowMs() && !cuts.accepted().reaches(boundaryMs);
+    return isToCome ? List.of() : pastCutsAt(boundaryMs);
+  }
+
+  private List<CutPlace> pastCutsAt(long boundaryMs) {
     JobHistory history = setup.history().get();
     int cutter = history.at(boundaryMs - 1).jobVersion();
     boolean mayOmitDoubt =
         boundaryMs > history.first().firstWindowMs()
             && history.unverified().has(Misreading.UNCERTAIN_CUT, cutter, boundaryMs - 1);
-    return cuts.past().doubtAt(boundaryMs, mayOmitDoubt);
+    return cuts.past().cutsAt(boundaryMs, mayOmitDoubt);
   }
 
   private static WindowEdges edges(

@@ -4,6 +4,8 @@ import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.CutSchedule;
 import dev.weir.core.arrival.WindowBoundaryCut;
 import dev.weir.core.arrival.edge.CutDoubt;
+import dev.weir.core.arrival.edge.CutPlace;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -62,14 +64,15 @@ final class PastCuts implements AutoCloseable {
   }
 
   /**
-   * The doubt about a boundary's cuts, which it reads again if they are forgotten. A boundary from
-   * before all cuts has none: either the log was empty then, or its windows cannot be read at all.
+   * A boundary's cuts by partition, which it reads again if they are forgotten. A boundary from
+   * before all cuts has no doubt: either the log was empty then, or its windows cannot be read at
+   * all.
    *
    * @param mayOmitDoubt whether a cut by timestamps that states no doubt may have had any
    */
-  CutDoubt doubtAt(long boundaryMs, boolean mayOmitDoubt) {
+  List<CutPlace> cutsAt(long boundaryMs, boolean mayOmitDoubt) {
     AcceptedCuts known = latest.get();
-    CutDoubt all = CutDoubt.NONE;
+    List<CutPlace> all = new ArrayList<>();
     for (int partition = 0; partition < known.partitions().size(); partition++) {
       var cuts =
           (isForgotten(partition, boundaryMs) ? read(partition, boundaryMs, boundaryMs) : known)
@@ -78,7 +81,11 @@ final class PastCuts implements AutoCloseable {
         CutDoubt stated = cuts.doubtAt(boundaryMs);
         boolean isOmitted =
             mayOmitDoubt && !cuts.wasReadAt(boundaryMs) && stated.equals(CutDoubt.NONE);
-        all = all.plus(isOmitted ? CutDoubt.UNKNOWN : stated);
+        all.add(
+            new CutPlace(
+                cuts.offsetAt(boundaryMs).orElse(0), isOmitted ? CutDoubt.UNKNOWN : stated));
+      } else {
+        all.add(CutPlace.NOWHERE);
       }
     }
     return all;

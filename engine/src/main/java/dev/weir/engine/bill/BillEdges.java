@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /**
  * The boundaries at which a bill's sums begin or end. An unsound cut anywhere else only moves
- * events within a sum.
+ * events within a sum, unless the query drops copies.
  *
  * @param boundariesMs two for one total; more if windows are given one by one
  */
@@ -24,6 +24,20 @@ public record BillEdges(List<Long> boundariesMs) {
         .flatMap(atMs -> shortfall(atMs, source.doubtAt(atMs)).stream())
         .limit(OF_ONE_TOTAL)
         .toList();
+  }
+
+  /**
+   * What unsound cuts anywhere in or before it may cost the bill of a query with {@code unique}.
+   */
+  public static Optional<Shortfall> ofCopiesInDoubt(long events) {
+    String explanation =
+        ("%d events may be wrongly counted or wrongly dropped as copies. They, or earlier ones with"
+                + " their ids, came while a transaction was open or no node saw where the input ended.")
+            .formatted(events);
+    return Optional.of(
+            new Shortfall(
+                ShortfallCause.UNCERTAIN_CUT, events, explanation, new CutDoubt(events, events)))
+        .filter(any -> events > 0);
   }
 
   /** What the doubt about one of its boundaries may cost the bill. */

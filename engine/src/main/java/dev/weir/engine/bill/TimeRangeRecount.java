@@ -308,23 +308,31 @@ public final class TimeRangeRecount {
 
   /** Each run is read twice: first to find its copies. */
   private ExactTotals addUpWithoutCopies(Opened input) {
-    long withinMs = query.unique().orElseThrow().withinMs();
-    long oldestMs = Math.max(0, fromMs - withinMs);
-    InputGaps earlier = gaps(history.jobAt(oldestMs).windowOf(oldestMs), input.clock);
+    InputGaps earlier = gaps(firstWanted(input), input.clock);
     InputGaps own = gaps(fromMs, input.clock);
     var setup =
         new UniqueInput.Setup(kafka, input.admin, history, input.source, Optional.of(earlier));
     ExactTotals all = newTotals();
+    long inDoubt = 0;
     try (UniqueInput ids = UniqueInput.ofCommand(setup)) {
       for (long ms = fromMs; ms < toMs; ) {
         Duplicates copies = ids.duplicates(job, query, ms, toMs);
         all.absorb(
             addUp(
                 new Run(ms, copies.toMs(), Optional.of(copies)), input.reader, input.source, own));
+        inDoubt += copies.inDoubt();
         ms = copies.toMs();
       }
     }
+    BillEdges.ofCopiesInDoubt(inDoubt).ifPresent(all::note);
     return all;
+  }
+
+  private long firstWanted(Opened input) {
+    var setup = new UniqueInput.Setup(kafka, input.admin, history, input.source, Optional.empty());
+    try (UniqueInput ids = UniqueInput.ofCommand(setup)) {
+      return ids.firstWantedFor(job, query, fromMs);
+    }
   }
 
   private void requireAllKnown(Duplicates copies, long windowMs) {

@@ -1,15 +1,14 @@
 package dev.weir.engine.ids;
 
 import java.nio.ByteBuffer;
-import java.util.function.LongConsumer;
 
 /**
  * The ids of some of one partition's events, in the order of their offsets and so of their times.
  * They wait here while other partitions are read. One thread fills an instance, and one empties it.
  *
  * <p>They are held in <i>runs</i> of one time. A run has that time, a first offset and its length
- * in bytes, and then for each id a byte to add to that offset, and the {@linkplain IdSpelling
- * spelling}.
+ * in bytes, and then for each id a byte to add to that offset, the {@linkplain IdSpelling
+ * spelling}, and perhaps a digest of its record. The length is negative if the ids have digests.
  */
 public final class PartitionIds {
   private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
@@ -17,6 +16,16 @@ public final class PartitionIds {
 
   /** A run is ended once it has this many bytes, and so can be longer by only one id. */
   private static final int FULL_BYTES = 8 << 10;
+
+  /** Is told of each event whose id is not new. */
+  public interface Repeats {
+    /**
+     * Takes one, while {@link RecentIds#repeatedMs} is about it.
+     *
+     * @param isSameRecord means nothing unless both uses of the id had digests
+     */
+    void take(long offset, boolean isSameRecord);
+  }
 
   /** What a thread needs to fill or empty any number of instances. */
   public static final class Workspace {
@@ -42,6 +51,7 @@ public final class PartitionIds {
   private long timeMs;
   private long firstOffset;
   private int bytes;
+  private boolean hasDigests;
 
   public PartitionIds(PagePool pool, int partition) {
     runs = new PagedBytes(pool);
@@ -61,6 +71,13 @@ public final class PartitionIds {
     IdSpelling.write(id, start, length, beginEntry(atMs, offset, length, space));
   }
 
+  /** Adds to the last id a digest of its record. Of one time, all ids have one or none has. */
+  public void addDigest(long digest, Workspace space) {
+    hasDigests = true;
+    space.reserve(Long.BYTES);
+    space.run.putLong(digest);
+  }
+
   private ByteBuffer beginEntry(long atMs, long offset, int length, Workspace space) {
     if (space.run.position() == 0
         || space.run.position() > FULL_BYTES
@@ -78,7 +95,8 @@ public final class PartitionIds {
   public void endRun(Workspace space) {
     int length = space.run.position();
     if (length > 0) {
-      space.run.putInt(2 * Long.BYTES, length - HEADER_BYTES).clear();
+      space.run.putInt(2 * Long.BYTES, (length - HEADER_BYTES) * (hasDigests ? -1 : 1)).clear();
+      hasDigests = false;
       runs.append(space.run.array(), space.run.arrayOffset(), length);
     }
   }
@@ -91,7 +109,8 @@ public final class PartitionIds {
     runs.read(read, space.run.array(), HEADER_BYTES);
     timeMs = space.run.getLong(0);
     firstOffset = space.run.getLong(Long.BYTES);
-    bytes = space.run.getInt(2 * Long.BYTES);
+    hasDigests = space.run.getInt(2 * Long.BYTES) < 0;
+    bytes = Math.abs(space.run.getInt(2 * Long.BYTES));
     read += HEADER_BYTES;
     return true;
   }
@@ -101,36 +120,43 @@ public final class PartitionIds {
   }
 
   /**
-   * Adds the present run to the recent ids, and says how many of its own were copies.
+   * Adds the present run to the recent ids, and says how many of its own were new.
    *
    * @param oldestMs an id that last came before this time is new again
-   * @param copies gets the offset of each event whose id was not new
    */
-  public int moveRunTo(RecentIds recent, long oldestMs, LongConsumer copies, Workspace space) {
+  public int moveRunTo(RecentIds recent, long oldestMs, Repeats repeats, Workspace space) {
     space.reserve(bytes);
     byte[] run = space.run.array();
     int[] starts = space.starts;
     runs.read(read, run, bytes);
     read += bytes;
     runs.dropBefore(read);
+    int digestBytes = hasDigests ? Long.BYTES : 0;
     int count = 0;
     for (; starts[count] < bytes; count++) {
       int length = IdSpelling.lengthAt(space.run, starts[count] + 1);
       space.hashes[count] = recent.hashOf(run, starts[count] + 1, length);
-      starts[count + 1] = starts[count] + 1 + length;
+      starts[count + 1] = starts[count] + 1 + length + digestBytes;
     }
     for (int i = 0; i < count; i++) {
       space.touched += recent.touch(space.hashes[i]);
     }
     recent.advanceTo(timeMs, oldestMs);
-    int found = 0;
+    int fresh = 0;
     for (int i = 0; i < count; i++) {
-      if (!recent.add(space.hashes[i], run, starts[i] + 1, starts[i + 1] - starts[i] - 1)) {
-        copies.accept(firstOffset + (run[starts[i]] & 0xff));
-        found++;
+      int end = starts[i + 1] - digestBytes;
+      if (recent.add(space.hashes[i], run, starts[i] + 1, end - starts[i] - 1)) {
+        fresh++;
+      } else {
+        repeats.take(
+            firstOffset + (run[starts[i]] & 0xff),
+            hasDigests && recent.repeatedHas(run, end, digestBytes));
+      }
+      if (hasDigests) {
+        recent.attach(run, end, digestBytes);
       }
     }
-    return found;
+    return fresh;
   }
 
   /** Gives back its pages. */

@@ -24,6 +24,7 @@ public final class RecentIds {
   private static final int POSITION_BITS = Long.SIZE - HASH_BITS;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
   private static final int SLOTS_OF_PAGE = PagePool.PAGE_BYTES / Long.BYTES;
+  private static final int TIME_BYTES = 2 * Long.BYTES;
   private static final double LEAST_LOAD = 0.7;
   private static final double MOST_LOAD = 0.87;
 
@@ -38,6 +39,9 @@ public final class RecentIds {
   private long latestMs = Long.MIN_VALUE;
   private long start;
   private byte[] entry = {};
+
+  /** Where the earlier entry ends, of the last id that was not new. */
+  private long repeatedEnd;
 
   // A segment while it is made again.
   private long[] before = {};
@@ -55,12 +59,12 @@ public final class RecentIds {
   /** Says when the next ids came, and forgets those from before a time. Neither may go back. */
   void advanceTo(long timeMs, long oldestMs) {
     if (timeMs > latestMs) {
-      long at = times.extend(2 * Long.BYTES);
+      long at = times.extend(TIME_BYTES);
       times.setWord(at, timeMs);
       times.setWord(at + Long.BYTES, log.end());
       latestMs = timeMs;
       while (times.word(firstTime) < oldestMs) {
-        firstTime += 2 * Long.BYTES;
+        firstTime += TIME_BYTES;
       }
       start = times.word(firstTime + Long.BYTES);
       times.dropBefore(firstTime);
@@ -97,10 +101,36 @@ public final class RecentIds {
       at = segment.search(at + Long.BYTES, bits);
       slot = segment.slots.word(at);
     }
+    repeatedEnd = slot == 0 ? repeatedEnd : segment.positionIn(slot) + length;
     segment.slots.setWord(at, bits | (log.end() - segment.origin));
     segment.used += slot == 0 ? 1 : 0;
     log.append(spelling, from, length);
     return slot == 0;
+  }
+
+  /** Keeps some more bytes with the id that it has just taken. */
+  void attach(byte[] bytes, int from, int length) {
+    log.append(bytes, from, length);
+  }
+
+  /** Whether the last id that was not new had these bytes attached. It must have had some. */
+  boolean repeatedHas(byte[] bytes, int from, int length) {
+    return isAt(repeatedEnd, bytes, from, length);
+  }
+
+  /** When the last id that was not new had come before. */
+  public long repeatedMs() {
+    long first = firstTime / TIME_BYTES;
+    long last = times.end() / TIME_BYTES - 1;
+    while (first < last) {
+      long middle = (first + last + 1) / 2;
+      if (times.word(middle * TIME_BYTES + Long.BYTES) < repeatedEnd) {
+        first = middle;
+      } else {
+        last = middle - 1;
+      }
+    }
+    return times.word(first * TIME_BYTES);
   }
 
   private boolean isAt(long position, byte[] spelling, int from, int length) {

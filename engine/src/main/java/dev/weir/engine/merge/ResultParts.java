@@ -359,6 +359,9 @@ public final class ResultParts {
       doubt(field("start_doubt"), result.edges().start());
       doubt(field("end_doubt"), result.edges().end());
     }
+    if (edges.copies() > 0) {
+      field("copies_in_doubt").number(edges.copies());
+    }
     Map<String, Result.Unlisted> byMeasure = new LinkedHashMap<>(answer.unlisted());
     Result.Unlisted events = byMeasure.remove(Result.Unlisted.EVENTS);
     if (events != null) {

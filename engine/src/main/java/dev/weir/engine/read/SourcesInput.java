@@ -1,6 +1,7 @@
 package dev.weir.engine.read;
 
 import dev.weir.core.arrival.edge.CutDoubt;
+import dev.weir.core.arrival.edge.CutPlace;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.job.Sources;
 import dev.weir.core.merge.MergeDecision;
@@ -109,6 +110,11 @@ public final class SourcesInput implements InputSource {
         .map(each -> each.getValue().doubtAt(boundaryMs).ofSource(each.getKey()))
         .reduce(CutDoubt::plus)
         .orElse(CutDoubt.NONE);
+  }
+
+  @Override
+  public List<CutPlace> cutsAt(int source, long boundaryMs) {
+    return opened.containsKey(source) ? opened.get(source).cutsAt(source, boundaryMs) : List.of();
   }
 
   @Override

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  * @param bySource empty unless some column rests on only some of the query's sources
  * @param unlistedEvents as a count's {@code unlisted} would be; null unless the query has a sketch
  * @param startDoubt null unless one of its cuts is unsound, and so is {@code endDoubt}
+ * @param copiesInDoubt as {@link WindowEdges#copies}
  * @param asCut null, or beside an unsound cut the record of what lies between the cuts
  * @param lateFromMs the late events' own times are from this until {@code lateToMs}. Both are 0 if
  *     that is not known
@@ -74,6 +75,7 @@ public record ShardWindowRecord(
     long stragglersIncluded,
     CutDoubt startDoubt,
     CutDoubt endDoubt,
+    long copiesInDoubt,
     ShardWindowRecord asCut)
     implements ResultRecord {
 
@@ -182,7 +184,7 @@ public record ShardWindowRecord(
   public WindowEdges edges() {
     return startDoubt == null || endDoubt == null
         ? WindowEdges.SOUND
-        : new WindowEdges(false, startDoubt, endDoubt);
+        : new WindowEdges(false, startDoubt, endDoubt).withCopies(Math.max(0, copiesInDoubt));
   }
 
   public Stragglers stragglers() {

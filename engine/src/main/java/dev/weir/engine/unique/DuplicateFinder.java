@@ -1,10 +1,11 @@
 package dev.weir.engine.unique;
 
+import dev.weir.core.arrival.edge.CopyJudge;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.Sources;
 import dev.weir.core.job.Unique;
 import dev.weir.core.loss.InputGaps;
-import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.ids.PartitionIds;
@@ -25,6 +26,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,7 +41,7 @@ import java.util.stream.Stream;
  *
  * <p>A topic that brokers do not stamp has no times but those of its cuts. All of a window's events
  * then came at its start, {@code within} is rounded up to whole windows, and nothing came before
- * the job's first.
+ * the job's first. A {@link CopyJudge} says what its unsound cuts leave in doubt.
  */
 final class DuplicateFinder {
   private static final int MOST_WINDOWS = 60;
@@ -63,6 +66,8 @@ final class DuplicateFinder {
 
   /** By source. */
   private final Map<Integer, RecentIds> recent = new HashMap<>();
+
+  private final Map<Integer, CopyJudge> judges = new HashMap<>();
 
   // It holds the ids of every event from the first of these times up to the second.
   private long wholeFromMs;
@@ -99,9 +104,10 @@ final class DuplicateFinder {
   }
 
   private Optional<Duplicates> findIfUnchanged(long windowMs, long mostToMs, boolean goesOn) {
-    if (nextMs > windowMs || nextMs < firstNeededFor(windowMs)) {
+    long wantedMs = firstWantedFor(windowMs);
+    if (nextMs > windowMs || nextMs < wantedMs) {
       forget();
-      nextMs = wholeFromMs = firstNeededFor(windowMs);
+      nextMs = wholeFromMs = wantedMs;
     }
     while (nextMs <= windowMs) {
       if (!readNext(windowMs, nextMs < windowMs ? windowMs : mostToMs, goesOn)) {
@@ -116,6 +122,23 @@ final class DuplicateFinder {
     long oldestMs = Math.max(0, timeMs - withinMs);
     JobHistory history = history();
     return history.outline(history.at(oldestMs)).windowOf(oldestMs);
+  }
+
+  /** The same, or an earlier one if cuts are unsound. */
+  long firstWantedFor(long windowMs) {
+    return sourcesByArrival()
+        .mapToLong(source -> judgeOf(source).firstWantedFor(windowMs))
+        .reduce(firstNeededFor(windowMs), Math::min);
+  }
+
+  private IntStream sourcesByArrival() {
+    return IntStream.range(0, unique.isPresent() ? job.sources().count() : 0)
+        .filter(source -> Sources.has(sources, source) && !hasStamps(source));
+  }
+
+  private CopyJudge judgeOf(int source) {
+    return judges.computeIfAbsent(
+        source, any -> new CopyJudge(new SourceWindows(input.setup, source), withinMs));
   }
 
   private boolean hasStamps(int source) {
@@ -134,10 +157,10 @@ final class DuplicateFinder {
       long fromMs = nextMs;
       nextMs = NOTHING; // Should this be cut short, it begins again.
       last = null;
+      wholeFromMs = found.obstacle().isPresent() ? found.toMs() : follows ? wholeFromMs : fromMs;
       if (found.obstacle().isEmpty()) {
         compare(ids, found);
       }
-      wholeFromMs = found.obstacle().isPresent() ? found.toMs() : follows ? wholeFromMs : fromMs;
       long sinceMs = wholeFromMs;
       found.completeIf(windowMs -> sinceMs <= firstNeededFor(windowMs));
       nextMs = found.toMs();
@@ -236,6 +259,7 @@ final class DuplicateFinder {
       Duplicates found, Job asking, Collection<PartitionIds> ids) {
     ids.forEach(PartitionIds::release);
     ids.clear();
+    Map<Integer, Set<Long>> unsoundMs = unsoundWindows(found);
     RangeScan scan = found.newScan();
     List<RangeScan.Sink> sinks =
         collectors.stream()
@@ -244,11 +268,31 @@ final class DuplicateFinder {
                     range -> {
                       var next = new PartitionIds(input.pages, range.partition());
                       ids.add(next);
-                      return its.into(asking.sourceOf(range.partition()), next, found);
+                      int source = asking.sourceOf(range.partition());
+                      return its.of(source)
+                          .into(next, found, unsoundMs.getOrDefault(source, Set.of()));
                     })
             .toList();
     input.threads.run(scan, asking, sinks);
     return scan.obstacle();
+  }
+
+  /** By source. It first waits for the last cut, which a result can come before. */
+  private Map<Integer, Set<Long>> unsoundWindows(Duplicates found) {
+    long lastMs = history().windowBefore(found.toMs());
+    if (sourcesByArrival().findAny().isPresent()) {
+      input.setup.source().edgesOfRecount(lastMs, found.toMs());
+    }
+    long lengthMs = found.toMs() - lastMs;
+    return sourcesByArrival()
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                source -> source,
+                source ->
+                    Stream.iterate(found.fromMs(), ms -> ms <= lastMs, ms -> ms + lengthMs)
+                        .filter(ms -> !judgeOf(source).isSound(ms))
+                        .collect(Collectors.toSet())));
   }
 
   /** Each partition's ids are in order already, so it only has to merge them. */
@@ -276,16 +320,36 @@ final class DuplicateFinder {
   private void compareRun(PartitionIds ids, Duplicates found) {
     int source = job.sourceOf(ids.partition());
     long timeMs = ids.timeMs();
-    long oldestMs = hasStamps(source) ? timeMs - withinMs : firstNeededFor(timeMs);
     RecentIds its =
         recent.computeIfAbsent(
             source, any -> new RecentIds(input.pages, new SecureRandom().nextLong()));
-    found.count(timeMs, ids.moveRunTo(its, oldestMs, found.copiesIn(ids.partition()), space));
+    LongConsumer copies = found.copiesIn(ids.partition());
+    CopyJudge judge = hasStamps(source) ? null : judgeOf(source);
+    var verdicts =
+        new PartitionIds.Repeats() {
+          int dropped;
+          int inDoubt;
+
+          @Override
+          public void take(long offset, boolean isSameRecord) {
+            long lastMs = judge == null ? timeMs : its.repeatedMs();
+            if (judge == null || judge.isCopy(lastMs)) {
+              copies.accept(offset);
+              dropped++;
+            }
+            inDoubt += judge != null && judge.isInDoubt(lastMs, isSameRecord) ? 1 : 0;
+          }
+        };
+    long oldestMs = judge == null ? timeMs - withinMs : judge.begin(timeMs, wholeFromMs);
+    int fresh = ids.moveRunTo(its, oldestMs, verdicts, space);
+    int unknown = judge != null && judge.lacksIds() ? fresh : 0;
+    found.count(timeMs, verdicts.dropped, verdicts.inDoubt + unknown);
   }
 
   void forget() {
     recent.values().forEach(RecentIds::release);
     recent.clear();
+    judges.clear();
     nextMs = NOTHING;
     last = null;
   }
@@ -294,11 +358,12 @@ final class DuplicateFinder {
   private final class ThreadCollectors {
     private final Map<Integer, IdCollector> bySource = new HashMap<>();
 
-    CompletenessCheckedRead.Receiver into(int source, PartitionIds ids, Duplicates found) {
-      return bySource
-          .computeIfAbsent(
-              source, s -> new IdCollector(unique.orElseThrow().jobOfIds(job, s), hasStamps(s)))
-          .into(ids, found);
+    IdCollector of(int source) {
+      return bySource.computeIfAbsent(
+          source,
+          s ->
+              new IdCollector(
+                  unique.orElseThrow().jobOfIds(job, s), hasStamps(s), UniqueInput.headersOf(job)));
     }
   }
 }

@@ -40,6 +40,7 @@ public final class Duplicates {
   private final List<Integer> partitions;
   private final Map<Integer, Offsets> byPartition = new ConcurrentHashMap<>();
   private final Map<Long, Long> countByWindow = new HashMap<>();
+  private final Map<Long, Long> inDoubtByWindow = new HashMap<>();
   private Optional<UnrecountableReason> obstacle = Optional.empty();
   private LongPredicate isComplete = windowMs -> false;
 
@@ -103,6 +104,16 @@ public final class Duplicates {
     return countByWindow.getOrDefault(windowMs, 0L);
   }
 
+  /** A window's events that unsound cuts may have wrongly made copies, or not copies. */
+  long inDoubtIn(long windowMs) {
+    return inDoubtByWindow.getOrDefault(windowMs, 0L);
+  }
+
+  /** The same for all its windows. */
+  public long inDoubt() {
+    return inDoubtByWindow.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   void cover(int partition, long from, long to) {
     byPartition.put(partition, new Offsets(from, to, new BitSet()));
   }
@@ -124,7 +135,10 @@ public final class Duplicates {
     return offset -> its.copies.set(Math.toIntExact(offset - its.from));
   }
 
-  void count(long timeMs, int copies) {
+  void count(long timeMs, int copies, int inDoubt) {
+    if (inDoubt > 0) {
+      inDoubtByWindow.merge(timeMs, (long) inDoubt, Long::sum);
+    }
     if (copies > 0) {
       countByWindow.merge(timeMs - (timeMs - fromMs) % lengthMs, (long) copies, Long::sum);
     }

@@ -1,5 +1,7 @@
 package dev.weir.engine.unique;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Job;
@@ -10,17 +12,30 @@ import dev.weir.core.scan.EventBatch;
 import dev.weir.core.scan.Selection;
 import dev.weir.engine.ids.PartitionIds;
 import dev.weir.query.decode.Decoders;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 
 /**
- * Decodes the ids of one source's events, and nothing else of them. An id that is absent, empty or
- * illegal is none. One thread at a time uses an instance.
+ * Decodes the ids of one source's events, and nothing else of them. Beside an unsound cut it adds a
+ * digest of each record. An id that is absent, empty or illegal is none. One thread at a time uses
+ * an instance.
  */
 final class IdCollector {
   private static final int ID = 0;
 
+  private record Digest(long offset, long ofRecord) {}
+
   private final ColumnScan scan;
   private final boolean isText;
   private final boolean hasStamps;
+  private final List<byte[]> headers;
+
+  /** Of the events that the scan has in hand. */
+  private final Queue<Digest> digests = new ArrayDeque<>();
+
   private PartitionIds.Workspace space;
   private PartitionIds ids;
 
@@ -31,16 +46,19 @@ final class IdCollector {
    * For a job whose one field is the id.
    *
    * @param hasStamps if not, all of a window's events came at its start
+   * @param headers the names of those that the whole job reads
    */
-  IdCollector(Job ofIds, boolean hasStamps) {
+  IdCollector(Job ofIds, boolean hasStamps, List<String> headers) {
+    this.headers = headers.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toList();
     scan = new ColumnScan(new CompiledJob(ofIds), Decoders.of(ofIds), null, this::take);
     isText = ofIds.fields().get(ID).isText();
     this.hasStamps = hasStamps;
   }
 
   /** Drops what it has of any other range. */
-  CompletenessCheckedRead.Receiver into(PartitionIds next, Duplicates found) {
+  CompletenessCheckedRead.Receiver into(PartitionIds next, Duplicates found, Set<Long> unsoundMs) {
     scan.discard();
+    digests.clear();
     scan.beginPartition(next.partition());
     space = new PartitionIds.Workspace();
     ids = next;
@@ -49,6 +67,9 @@ final class IdCollector {
       @Override
       public void take(long windowMs, EventBatch batch) {
         scan.beginPane(windowMs);
+        if (unsoundMs.contains(windowMs) && batch.events() > 0) {
+          digest(batch.open());
+        }
         scan.read(batch);
       }
 
@@ -59,6 +80,28 @@ final class IdCollector {
         found.cover(ids.partition(), from, to);
       }
     };
+  }
+
+  private void digest(EventBatch.Events at) {
+    HashStream64 digest = Hashing.komihash5_0().hashStream();
+    while (at.next()) {
+      digest.reset().putBytes(at.buffer(), at.keyStart(), at.keyLength()).putInt(at.keyLength());
+      digest.putBytes(at.buffer(), at.valueStart(), at.valueLength()).putInt(at.valueLength());
+      for (byte[] name : headers) {
+        digest.putNullable(at.header(name), (value, sink) -> sink.putByteArray(value));
+      }
+      digests.add(new Digest(at.offset(), digest.getAsLong()));
+    }
+  }
+
+  /** Gives the last id its digest, if its window has those. */
+  private void addDigest(long offset) {
+    while (!digests.isEmpty() && digests.peek().offset <= offset) {
+      Digest next = digests.remove();
+      if (next.offset == offset) {
+        ids.addDigest(next.ofRecord, space);
+      }
+    }
   }
 
   private void take(Selection everyRow) {
@@ -80,7 +123,10 @@ final class IdCollector {
             fields.textStart(ID, row),
             fields.textLength(ID, row),
             space);
+      } else {
+        continue;
       }
+      addDigest(block.offset(row));
     }
   }
 }

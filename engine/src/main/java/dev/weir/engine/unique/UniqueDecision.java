@@ -22,17 +22,19 @@ public record UniqueDecision(
    *
    * @param obstacle why it has no rows
    * @param isComplete whether all earlier ids were known
+   * @param inDoubt the events that unsound cuts may have wrongly made copies, or not copies
    */
   public record Outcome(
       boolean late,
       Optional<UnrecountableReason> obstacle,
       boolean isComplete,
       long events,
-      long duplicates) {
+      long duplicates,
+      long inDoubt) {
 
     private void write(WireWriter out) {
       out.flag(late).text(obstacle.map(Enum::name).orElse(null));
-      out.flag(isComplete).number(events).number(duplicates);
+      out.flag(isComplete).number(events).number(duplicates).number(inDoubt);
     }
 
     private static Outcome read(WireReader in) {
@@ -40,6 +42,7 @@ public record UniqueDecision(
           in.flag(),
           Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf),
           in.flag(),
+          in.number(),
           in.number(),
           in.number());
     }

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -60,7 +61,11 @@ public final class UniqueInput implements AutoCloseable {
 
   /** All that decides which events are copies. Queries and versions that agree share their ids. */
   private record Rule(
-      Optional<Unique> unique, long sources, Map<Integer, Field> ids, List<Encoding> encodings) {
+      Optional<Unique> unique,
+      long sources,
+      Map<Integer, Field> ids,
+      List<Encoding> encodings,
+      List<String> headers) {
     static Rule of(Job job, Query query) {
       Optional<Unique> unique = query.unique();
       return new Rule(
@@ -71,7 +76,8 @@ public final class UniqueInput implements AutoCloseable {
               .boxed()
               .collect(
                   Collectors.toMap(s -> s, s -> unique.orElseThrow().idIn(job, s).orElseThrow())),
-          job.encodings());
+          job.encodings(),
+          headersOf(job));
     }
   }
 
@@ -99,6 +105,17 @@ public final class UniqueInput implements AutoCloseable {
         .sum();
   }
 
+  /** The names of the headers that a job reads. */
+  static List<String> headersOf(Job job) {
+    return Stream.concat(
+            job.fields().stream(),
+            job.sources().list().stream().flatMap(its -> its.fields().stream()))
+        .filter(Field::isInHeader)
+        .map(field -> field.reading().header().orElseThrow())
+        .distinct()
+        .toList();
+  }
+
   /** For a command, which has the machine to itself. */
   public static UniqueInput ofCommand(Setup setup) {
     Runtime runtime = Runtime.getRuntime();
@@ -112,9 +129,17 @@ public final class UniqueInput implements AutoCloseable {
    * @param job the version that holds from that window until {@code mostToMs}
    */
   public Duplicates duplicates(Job job, Query query, long windowMs, long mostToMs) {
-    return finders
-        .computeIfAbsent(Rule.of(job, query), rule -> new DuplicateFinder(this, job, query))
-        .find(windowMs, mostToMs);
+    return finderOf(job, query).find(windowMs, mostToMs);
+  }
+
+  /** The first window that it reads for that. */
+  public long firstWantedFor(Job job, Query query, long windowMs) {
+    return finderOf(job, query).firstWantedFor(windowMs);
+  }
+
+  private DuplicateFinder finderOf(Job job, Query query) {
+    return finders.computeIfAbsent(
+        Rule.of(job, query), rule -> new DuplicateFinder(this, job, query));
   }
 
   /** Forgets the ids that a version has no use for. */

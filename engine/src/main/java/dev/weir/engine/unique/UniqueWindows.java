@@ -1,5 +1,6 @@
 package dev.weir.engine.unique;
 
+import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -160,7 +161,12 @@ public final class UniqueWindows implements AutoCloseable {
     }
     var outcome =
         new UniqueDecision.Outcome(
-            late, Optional.empty(), copies.isComplete(windowMs), result.events(), dropped);
+            late,
+            Optional.empty(),
+            copies.isComplete(windowMs),
+            result.events(),
+            dropped,
+            copies.inDoubtIn(windowMs));
     return new Answer(outcome, spooled.finish(), spooled.rows(), result.stragglers().before() > 0);
   }
 
@@ -198,13 +204,18 @@ public final class UniqueWindows implements AutoCloseable {
     if (tombstones < 0) {
       throw new KafkaException("Some copies were not dropped from the window at " + windowMs);
     }
+    WindowEdges edges =
+        input.setup.source().edgesOfRecount(windowMs, windowMs + job.windowLengthMs());
+    if (queries.get(0).unique().isPresent()) {
+      edges =
+          edges.seenBy(job.sourcesOf(queries.get(0))).droppingCopies(copies.inDoubtIn(windowMs));
+    }
     Result result =
         added
             .withInvalid(
                 new InvalidEvents(
                     invalid.seen(), invalid.unreadable(), invalid.byQuery(), tombstones))
-            .withEdges(
-                input.setup.source().edgesOfRecount(windowMs, windowMs + job.windowLengthMs()))
+            .withEdges(edges)
             .withStragglers(copies.known().stragglers(windowMs, used));
     return copies.isComplete(windowMs) ? result : result.withUncountedLoss();
   }
@@ -213,7 +224,7 @@ public final class UniqueWindows implements AutoCloseable {
   public Answer givenUp(Query query, long windowMs, boolean late, UnrecountableReason why) {
     byte[] window = ResultParts.unrecountable(compiled.job(), 1, windowMs, 0, query, why, late);
     return new Answer(
-        new UniqueDecision.Outcome(late, Optional.of(why), false, 0, 0),
+        new UniqueDecision.Outcome(late, Optional.of(why), false, 0, 0, 0),
         List.of(window)::forEach,
         0,
         false);

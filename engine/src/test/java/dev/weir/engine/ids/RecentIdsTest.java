@@ -126,7 +126,7 @@ class RecentIdsTest {
     waiting.endRun(space);
     List<Long> copies = new ArrayList<>();
     while (waiting.nextRun(space)) {
-      waiting.moveRunTo(recent, timeMs - withinMs, copies::add, space);
+      waiting.moveRunTo(recent, timeMs - withinMs, (offset, isSame) -> copies.add(offset), space);
     }
     waiting.release();
     return copies;

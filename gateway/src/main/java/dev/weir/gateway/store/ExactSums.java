@@ -195,6 +195,18 @@ public final class ExactSums {
     return doubts;
   }
 
+  /** As {@link WindowEdges#copies}, for the covered windows. */
+  public long copiesInDoubt() {
+    long events = 0;
+    for (Version version : versions) {
+      for (Stretch own : covered.stream().map(each -> within(version.history, each)).toList()) {
+        events +=
+            own.fromMs < own.toMs ? version.history.facts().copiesInDoubt(own.fromMs, own.toMs) : 0;
+      }
+    }
+    return events;
+  }
+
   /** Adds up a few more rollups or windows, and says whether any were left. */
   public boolean addMore() {
     PageSpace scratch = store.room().disk().forPagesOf(DiskCache.Lifetime.SECONDS);

@@ -7,6 +7,7 @@ import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.totals.RangeEvents;
 import dev.weir.gateway.totals.WindowCountsByCertainty;
 import dev.weir.gateway.totals.WindowEvents;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  * @param counts of the windows that every shard has published
  * @param counted the unused events of all its windows, and the times between which the late ones
  *     lie
+ * @param firstEdges those of its first window, but with the copies in doubt of all
  * @param stragglers by position, for the few windows that tell of any
  */
 record QuarterSummary(
@@ -54,7 +56,7 @@ record QuarterSummary(
             .map(WindowIndexEntry::events)
             .reduce(WindowEvents.NONE, WindowEvents::plusUnused)
             .listingAtMost(MOST_GROUPS),
-        edgesOf(windows.firstEntry().getValue()),
+        edgesOf(windows.firstEntry().getValue()).withCopies(copiesInDoubtOf(windows.values())),
         edgesOf(windows.lastEntry().getValue()),
         Map.copyOf(stragglers));
   }
@@ -73,6 +75,14 @@ record QuarterSummary(
         .filter(edges -> !edges.isSound())
         .findAny()
         .orElse(WindowEdges.SOUND);
+  }
+
+  static long copiesInDoubtOf(Collection<List<WindowIndexEntry>> windows) {
+    return windows.stream().mapToLong(window -> edgesOf(window).copies()).sum();
+  }
+
+  long copiesInDoubt() {
+    return firstEdges.copies();
   }
 
   QuarterSummary with(WindowEvents other) {

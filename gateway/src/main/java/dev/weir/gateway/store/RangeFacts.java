@@ -251,9 +251,22 @@ record RangeFacts(
         .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
-  /** The doubt about the cuts at which a range begins and ends. */
+  /** The doubt about the cuts at which a range begins and ends, and about its copies. */
   WindowEdges edges(long fromMs, long toMs) {
-    return edgesOfWindow(fromMs).then(edgesOfWindow(toMs - windowMs()));
+    return edgesOfWindow(fromMs)
+        .then(edgesOfWindow(toMs - windowMs()))
+        .withCopies(copiesInDoubt(fromMs, toMs));
+  }
+
+  long copiesInDoubt(long fromMs, long toMs) {
+    return periods.summaries(fromMs, toMs).stream()
+        .filter(quarter -> quarter.copiesInDoubt() > 0)
+        .mapToLong(
+            quarter ->
+                divided(quarter, fromMs, toMs)
+                    .map(its -> QuarterSummary.copiesInDoubtOf(its.windows(fromMs, toMs)))
+                    .orElse(quarter.copiesInDoubt()))
+        .sum();
   }
 
   private WindowEdges edgesOfWindow(long atMs) {

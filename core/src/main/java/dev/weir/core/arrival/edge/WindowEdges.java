@@ -12,10 +12,18 @@ import java.util.Optional;
  *
  * @param byTimestamps whether producers' timestamps placed any of its cuts
  * @param sources the set of the job's sources whose cuts the doubt may be about
+ * @param copies for a query with {@code unique}, the events that unsound cuts may have wrongly made
+ *     copies, or not copies. Unlike the rest, this adds up over a run.
  */
-public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, long sources) {
+public record WindowEdges(
+    boolean byTimestamps, CutDoubt start, CutDoubt end, long sources, long copies) {
   public WindowEdges {
-    sources = start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE) ? Sources.ALL : sources;
+    boolean hasSoundCuts = start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE);
+    sources = hasSoundCuts || copies > 0 ? Sources.ALL : sources;
+  }
+
+  public WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, long sources) {
+    this(byTimestamps, start, end, sources, 0);
   }
 
   public WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
@@ -32,9 +40,28 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
   private static final int DOUBT_FOLLOWS = 2;
   private static final int SOURCES_FOLLOW = 4;
   private static final int DOUBT_IS_BY_SOURCE = 8;
+  private static final int COPIES_FOLLOW = 16;
 
   public boolean isSound() {
-    return start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE);
+    return start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE) && copies == 0;
+  }
+
+  public WindowEdges withCopies(long inDoubt) {
+    return new WindowEdges(byTimestamps, start, end, sources, inDoubt);
+  }
+
+  /**
+   * For a query with {@code unique}. An event after its last cut that came before the boundary may
+   * also make a copy of one before that cut.
+   */
+  public WindowEdges droppingCopies(long inDoubt) {
+    CutDoubt wider = isKnown() ? end.plus(new CutDoubt(end.after(), 0)) : end;
+    return new WindowEdges(
+        byTimestamps,
+        start,
+        new CutDoubt(wider.before(), wider.after(), end.bySource()),
+        sources,
+        inDoubt);
   }
 
   public boolean isKnown() {
@@ -43,19 +70,27 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
 
   /** The most events that arrived in this time, and lie outside its cuts. */
   public double mayLack() {
-    return isKnown() ? (double) start.before() + (double) end.after() : Double.POSITIVE_INFINITY;
+    return isKnown()
+        ? (double) start.before() + (double) end.after() + (double) copies
+        : Double.POSITIVE_INFINITY;
   }
 
   /** The most events that lie between its cuts, and arrived at another time. */
   public double mayHoldExtra() {
-    return isKnown() ? (double) start.after() + (double) end.before() : Double.POSITIVE_INFINITY;
+    return isKnown()
+        ? (double) start.after() + (double) end.before() + (double) copies
+        : Double.POSITIVE_INFINITY;
   }
 
   /** The edges of this run together with the one that follows it. */
   public WindowEdges then(WindowEdges next) {
     return isKnown() && next.isKnown()
         ? new WindowEdges(
-            byTimestamps || next.byTimestamps, start, next.end, doubted() | next.doubted())
+            byTimestamps || next.byTimestamps,
+            start,
+            next.end,
+            doubted() | next.doubted(),
+            copies + next.copies)
         : new WindowEdges(true, CutDoubt.UNKNOWN, CutDoubt.UNKNOWN, doubted() | next.doubted());
   }
 
@@ -85,7 +120,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
 
   /** The edges of an earlier run, which may have no windows, together with this one. */
   public Optional<WindowEdges> following(Optional<WindowEdges> earlier) {
-    return Optional.of(earlier.orElse(this).then(this));
+    return Optional.of(earlier.orElse(withCopies(0)).then(this));
   }
 
   /**
@@ -112,6 +147,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
     out.number(
         (byTimestamps ? BY_TIMESTAMPS : 0)
             | (isSound() ? 0 : DOUBT_FOLLOWS)
+            | (copies == 0 ? 0 : COPIES_FOLLOW)
             | (isBySource ? DOUBT_IS_BY_SOURCE : 0)
             | (sources == Sources.ALL ? 0 : SOURCES_FOLLOW));
     if (!isSound()) {
@@ -124,6 +160,9 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
     }
     if (sources != Sources.ALL) {
       out.number(sources);
+    }
+    if (copies > 0) {
+      out.number(copies);
     }
   }
 
@@ -143,6 +182,7 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end, lo
             byTimestamps,
             readDoubt(in, bits),
             readDoubt(in, bits),
-            (bits & SOURCES_FOLLOW) == 0 ? Sources.ALL : in.number());
+            (bits & SOURCES_FOLLOW) == 0 ? Sources.ALL : in.number(),
+            (bits & COPIES_FOLLOW) == 0 ? 0 : in.number());
   }
 }
