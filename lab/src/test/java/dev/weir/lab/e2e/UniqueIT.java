@@ -20,7 +20,6 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Queries of low priority, and those that drop copies, against a truth that is worked out from
@@ -119,29 +118,87 @@ class UniqueIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: UNIQUE-1, uncertain cuts can part a copy from its original",
-      withExceptions = AssertionError.class)
-  void aCopyIsBilledOnceThoughNoNodeSawItsOriginalComeWithAnOldStamp() throws Exception {
-    try (Site site = new Site(folder, "30s", FIELDS + BILLING + PACING);
-        var producer = Impressions.producer(Map.of())) {
-      site.createInput(1, "CreateTime");
-      ChildProcess first = site.startNode("--roles=reader,merger");
-      awaitBilledPast(site, 0);
-      first.kill();
-      long sentMs = System.currentTimeMillis() + WITHIN_MS + 3 * Site.WINDOW_MS;
-      await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > sentMs);
-      String event = "{\"event_id\":\"e\",\"campaign_id\":\"c\",\"cost_micros\":100}";
-      for (long stampMs : new long[] {sentMs - 3_600_000, sentMs}) {
-        producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, event)).get();
-      }
-      site.startNode("--roles=reader,merger");
-      site.awaitWindowsPast(System.currentTimeMillis());
-      long toMs = awaitBilledPast(site, System.currentTimeMillis());
+  void aPairThatNoNodeSawComeIsInDoubtInEveryAnswerThatSpansTheOutage() throws Exception {
+    try (Site site = new Site(folder, "30s", FIELDS + BILLING + PACING)) {
+      int port = FreePorts.free();
+      long toMs = sendInAnOutage(site, port, "e", "e");
+      long fromMs = history(site).first().firstWindowMs();
 
-      assertThat(bill(site, "bill", "billing", history(site).first().firstWindowMs(), toMs))
-          .isEqualTo(Map.of("c", 100L));
+      assertThat(windows(site).stream().mapToLong(it -> it.path("copies_in_doubt").asLong()).sum())
+          .isOne();
+      JsonNode total = awaitTotal(port, fromMs, toMs);
+      assertThat(total.at("/measures/spend/low").asLong()).isLessThanOrEqualTo(100);
+      assertThat(total.at("/measures/spend/high").asLong()).isEqualTo(200 + 10_000);
+      assertThat(total.path("reasons").toString()).contains("uncertain_cut");
+      for (String command : List.of("bill", "recount")) {
+        ChildProcess refused =
+            site.start(
+                command,
+                "--namespace",
+                site.topics().namespace(),
+                "--query",
+                "billing",
+                "--from",
+                fromMs,
+                "--to",
+                toMs);
+        assertThat(refused.awaitExit(Site.PATIENCE)).isOne();
+        assertThat(refused.output()).contains("1 events may be wrongly counted or wrongly dropped");
+      }
+      assertThat(bill(site, "bill", "pacing", fromMs, toMs)).isEqualTo(Map.of("c", 200L));
+      assertReplayed(site, toMs);
+      site.verify("--to", toMs);
     }
+  }
+
+  @Test
+  void anOutageThatCannotHavePartedACopyFromItsOriginalLeavesTheBillExact() throws Exception {
+    try (Site site = new Site(folder, "30s", FIELDS + BILLING.replace("3s", "10m") + PACING)) {
+      int port = FreePorts.free();
+      long toMs = sendInAnOutage(site, port, "e", "e", "f");
+      long fromMs = history(site).first().firstWindowMs();
+
+      assertThat(windows(site)).anyMatch(window -> window.has("as_cut"));
+      awaitTotal(port, fromMs, toMs);
+      assertThat(exactTotals(port, fromMs, toMs)).isEqualTo(Map.of("c", 200L));
+      for (String command : List.of("bill", "recount")) {
+        assertThat(bill(site, command, "billing", fromMs, toMs)).isEqualTo(Map.of("c", 200L));
+      }
+    }
+  }
+
+  /** The first has a stamp that is an hour old. Gives a sound boundary after the outage. */
+  private static long sendInAnOutage(Site site, int port, String... ids) throws Exception {
+    site.createInput(1, "CreateTime");
+    ChildProcess first = site.startNode("--roles=reader,merger");
+    awaitBilledPast(site, 0);
+    first.kill();
+    long sentMs = System.currentTimeMillis() + WITHIN_MS + 3 * Site.WINDOW_MS;
+    await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > sentMs);
+    try (var producer = Impressions.producer(Map.of())) {
+      long stampMs = sentMs - 3_600_000;
+      for (String id : ids) {
+        String event =
+            "{\"event_id\":\"%s\",\"campaign_id\":\"c\",\"cost_micros\":100}".formatted(id);
+        producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, event)).get();
+        stampMs = sentMs;
+      }
+    }
+    site.startNodeOn(port);
+    site.awaitWindowsPast(System.currentTimeMillis());
+    return awaitBilledPast(site, System.currentTimeMillis());
+  }
+
+  /** The one campaign's, once the gateway has every window. */
+  private static JsonNode awaitTotal(int port, long fromMs, long toMs) {
+    return await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () -> totals(port, fromMs, toMs),
+            all ->
+                all.at("/rows/0/measures/spend/high").isNumber() && all.path("to").asLong() == toMs)
+        .at("/rows/0");
   }
 
   @Test
@@ -255,15 +312,19 @@ class UniqueIT {
   }
 
   private static Map<String, Long> exactTotals(int port, long fromMs, long toMs) throws Exception {
+    Map<String, Long> spend = new TreeMap<>();
+    totals(port, fromMs, toMs).path("rows").forEach(row -> putExact(row, spend));
+    return spend;
+  }
+
+  private static JsonNode totals(int port, long fromMs, long toMs) throws Exception {
     var address =
         URI.create(
             "http://127.0.0.1:%d/api/queries/billing/totals?by=campaign_id&from=%d&to=%d"
                 .formatted(port, fromMs, toMs));
-    Map<String, Long> spend = new TreeMap<>();
     try (var in = address.toURL().openStream()) {
-      new ObjectMapper().readTree(in).path("rows").forEach(row -> putExact(row, spend));
+      return new ObjectMapper().readTree(in);
     }
-    return spend;
   }
 
   private static Map<String, Long> bill(
