@@ -18,11 +18,12 @@ tree only if they are of one comparable class, which lists and buffers are not. 
 | The gateway's `GroupInterner` | A 64-bit hash with a random seed |
 | A reader's `CellHashTable` | The job's seed, in recounts too, and a mix that folds the whole product. With the low half alone, a flipped top bit can be undone by the next word under any seed |
 
-`weir verify` keeps its own plain maps, so such names still make it slow.
+`weir verify` was left with plain maps at first. It now uses `GroupKey` and `GroupMap` too, which only hold names and compute nothing.
+An audit of six windows of 20,000 such names was stopped after 120 s, and now takes no longer than one of other names: 21 s on crowded cores.
 
 **Cost.** Each mix of a reader's hash has one more multiplication. No format changed.
 
-**Tests.** `ExtremeInputTest`, `GroupInternerTest` and `CellHashTableTest`.
+**Tests.** `ExtremeInputTest`, `GroupInternerTest`, `CellHashTableTest` and `AuditTest.judgesNamesWithOneHashCode`.
 
 **Found later.** Callers choose names too. Streams share a rendered event by their filter, so thousands of filters with one hash code
 were searched one by one for every window. `GroupFilter` is now comparable, which `GroupFilterTest` shows. Its hash code takes no seed,

@@ -1,5 +1,6 @@
 package dev.weir.tools.verify;
 
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -110,7 +111,7 @@ public final class InProcessGatewayTotals {
 
   private TotalsSource.Served served(Query query, List<GroupTotal> totals, GroupTotal withoutRows) {
     List<Measure> measures = new TotalsRules(job, query).measures();
-    Map<List<String>, Map<String, PublishedBound>> listed = new HashMap<>();
+    Map<List<String>, Map<String, PublishedBound>> listed = new GroupMap<>();
     for (GroupTotal total : totals) {
       GroupKeyValues key = total.group();
       listed.put(

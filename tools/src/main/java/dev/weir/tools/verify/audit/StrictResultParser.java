@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
@@ -185,7 +186,7 @@ public final class StrictResultParser {
     }
     return new ParsedResultRecord.Row(
         heading,
-        groups.computeIfAbsent(group, first -> first),
+        groups.computeIfAbsent(new GroupKey(group.toArray(new String[0])), first -> first),
         measures,
         basis(json),
         json.path("uncertain").asBoolean());

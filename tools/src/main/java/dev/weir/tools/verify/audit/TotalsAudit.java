@@ -2,6 +2,7 @@ package dev.weir.tools.verify.audit;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -152,7 +153,7 @@ final class TotalsAudit {
 
   private Map<List<String>, ExactGroupTotals> truths(
       Query query, Map<List<String>, ExactGroupTotals> groups, List<Integer> by) {
-    Map<List<String>, ExactGroupTotals> truths = new HashMap<>();
+    Map<List<String>, ExactGroupTotals> truths = new GroupMap<>();
     groups.forEach(
         (group, totals) ->
             truths

@@ -1,6 +1,7 @@
 package dev.weir.tools.verify.truth;
 
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.TopN;
@@ -60,6 +61,7 @@ public final class ExactWindowResult {
         .collect(
             Collectors.groupingBy(
                 row -> top.partitionBy().stream().map(row::literal).toList(),
+                GroupMap::new,
                 Collectors.toCollection(ArrayList::new)))
         .values()
         .forEach(partition -> rank(partition, ExactPostAggregateEvaluator.order(top.orderBy())));

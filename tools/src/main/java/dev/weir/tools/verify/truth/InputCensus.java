@@ -1,10 +1,10 @@
 package dev.weir.tools.verify.truth;
 
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.Sources;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -41,7 +41,7 @@ public record InputCensus(
 
   /** Each group's totals over some windows. */
   public Map<List<String>, ExactGroupTotals> total(Query query, WindowRange over) {
-    Map<List<String>, ExactGroupTotals> all = new HashMap<>();
+    Map<List<String>, ExactGroupTotals> all = new GroupMap<>();
     for (WindowTruth window : windows.subMap(over.fromMs(), over.toMs()).values()) {
       window
           .groups(query)

@@ -2,11 +2,11 @@ package dev.weir.tools.verify.truth;
 
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -107,7 +107,7 @@ public final class QueryTruth {
     if (!query.isInEventTime()) {
       return census.total(query, times);
     }
-    Map<List<String>, ExactGroupTotals> all = new HashMap<>();
+    Map<List<String>, ExactGroupTotals> all = new GroupMap<>();
     WindowRange arrivals =
         new WindowRange(
             job.windowOf(times.fromMs() - earlinessMs), times.toMs() + schedule.latenessMs());

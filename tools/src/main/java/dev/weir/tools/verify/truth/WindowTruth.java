@@ -6,10 +6,11 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
+import dev.weir.core.job.GroupKey;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -183,7 +184,7 @@ public final class WindowTruth {
   }
 
   private Map<List<String>, ExactGroupTotals> table(String query) {
-    return groupsByQuery.computeIfAbsent(query, name -> new HashMap<>());
+    return groupsByQuery.computeIfAbsent(query, name -> new GroupMap<>());
   }
 
   private static List<String> groupOf(Job job, Query query, List<Object> fields) {
@@ -196,7 +197,7 @@ public final class WindowTruth {
     if (query.isInEventTime()) {
       group[groupBy.size()] = timeOf(job, query.composition().orElseThrow(), fields);
     }
-    return Arrays.asList(group);
+    return new GroupKey(group);
   }
 
   /** Every edge of a window, and the limit on early events, is a multiple of what it rounds to. */

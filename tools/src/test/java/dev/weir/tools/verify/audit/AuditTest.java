@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -350,6 +351,19 @@ class AuditTest {
     assertThat(window.medianArms().get("spend")).isCloseTo(0.05, within(1e-9));
     assertThat(window.medianArms()).containsEntry("clicks", 0.0).containsEntry("ctr", null);
     assertThat(window.spendWithinTarget()).isCloseTo(40 * 119.5 / (100 * 149.5), within(1e-9));
+  }
+
+  /** The limit only ends a run that searches such names one by one. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void judgesNamesWithOneHashCode() {
+    Run colliding =
+        new Run(
+            20_000,
+            n -> Integer.toBinaryString(n + (1 << 15)).replace("0", "Aa").replace("1", "BB"));
+    colliding.judgesTotals = true;
+
+    assertThat(colliding.audit().violations()).isEmpty();
   }
 
   @Test

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -73,12 +74,16 @@ final class Run {
   private final WindowRange span = new WindowRange(0, WINDOWS * JOB.windowLengthMs());
 
   Run() {
+    this(CAMPAIGNS, campaign -> "c" + campaign);
+  }
+
+  Run(int campaigns, IntFunction<String> name) {
     ExactResults results = new ExactResults(JOB, 2);
     for (long start : span.windows(JOB.windowLengthMs())) {
       WindowTruth window = new WindowTruth();
-      for (int i = 0; i < 5 * CAMPAIGNS; i++) {
+      for (int i = 0; i < 5 * campaigns; i++) {
         String type = i % 5 == 0 ? "click" : "impression";
-        window.add(JOB, new ParsedEvent(List.of("c" + i / 5, "r", type, 100L + i / 5), true));
+        window.add(JOB, new ParsedEvent(List.of(name.apply(i / 5), "r", type, 100L + i / 5), true));
       }
       truth.put(start, window);
       for (int shard = 0; shard < 2; shard++) {
