@@ -16,7 +16,8 @@ field was taken for milliseconds. Avro records may now nest 1,000 deep, as JSON 
 
 **Cost.** Past a thousand messages that the job does not read, each occurrence of one must have its own required fields.
 The verifier can still run out of memory on millions of
-known messages in one event, and then calls it invalid.
+known messages in one event, and then calls it invalid. `ProtobufTest.theVerifierKeepsNoMore…` is the expected failure, and counts bytes allocated.
+A fix must stay independent of `ProtobufScanner`. It could give the library a schema without the members that no path or check needs.
 
 **Tests.** `ProtobufTest.whatAJobDoesNotReadIsNotKept`, and new rows of `aValueIsReadExactlyOrNotAtAll` there and in
 `AvroTest`. The tests of garbled events compare both decoders with the libraries' own; `-Dweir.rounds` makes them longer.

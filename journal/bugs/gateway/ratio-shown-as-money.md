@@ -8,6 +8,7 @@ Found by an independent trial of the dashboard.
 
 **Fix.** The gateway decides once, and tells the page in `money`. A count is no amount, nor is anything that is divided by one. An exact expression keeps its digits if they end.
 
-**Cost.** Such columns lose the currency after their names in `currency_csv`. `SUM(cost_micros * qty)` is still a plain number of millionths.
+**Cost.** Such columns lose the currency after their names in `currency_csv`. `SUM(cost_micros * qty)` is still a plain number of millionths, as is a sum over a count whose condition names an amount (GATEWAY-41).
+The gateway has only an expression's text. A fix would have the compiler of SQL work out each expression's unit. `CsvFormatTest` has both as expected failures.
 
 **Test.** `HonestDashboardIT.onlyAmountsAreShownAsMoney…`.

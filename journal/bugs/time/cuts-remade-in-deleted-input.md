@@ -16,4 +16,5 @@ whose last events the next window's recount then counted a second time. A cut no
 
 **Later (CUT-1).** That cost a bill after a slow first start, when a result raced with its cut before any end had been read. But cuts can only replace lost ones of boundaries that had passed when the first of them was made.
 So the first cut now vouches for every later boundary. The test of cuts that are made afresh gave its first cut the time of its own boundary, and now gives it that of the last one that it replaces.
-If the leader changed too, the result's extra offsets look like a lost tail, and that is a limit.
+If the leader changed too, the result's extra offsets look like a lost tail. That was called a limit, but is not one: if the log still has the old leader's epoch at those offsets, none was replaced.
+A recount does not look at that yet. `AcceptedCutsTest.aResultThatRacedWithAMissedCutIsRecountedIfANewLeader…` is the expected failure.

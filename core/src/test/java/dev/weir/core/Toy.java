@@ -91,7 +91,11 @@ public final class Toy {
 
   /** Events that a given leader took, and that no broker stamped. */
   public static EventBatch blockOfEpoch(long from, long to, int leaderEpoch) {
-    return new Offsets(from, to, 0, (int) (to - from), leaderEpoch);
+    return blockOfEpoch(from, to, 0, leaderEpoch);
+  }
+
+  public static EventBatch blockOfEpoch(long from, long to, long timestampMs, int leaderEpoch) {
+    return new Offsets(from, to, timestampMs, (int) (to - from), leaderEpoch);
   }
 
   /** An offset that is not an event. */

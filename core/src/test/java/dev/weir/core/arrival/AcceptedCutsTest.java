@@ -5,11 +5,16 @@ import static dev.weir.core.arrival.Cuts.read;
 import static dev.weir.core.arrival.Cuts.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.Toy;
 import dev.weir.core.arrival.edge.CutDoubt;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.recount.CompletenessCheckedRead;
+import dev.weir.core.recount.UnrecountableReason;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AcceptedCutsTest {
 
@@ -125,6 +130,38 @@ class AcceptedCutsTest {
     assertThat(table.plus(missed(3, 0, false)).of(0).wasMissedWithoutLoss(window(3))).isTrue();
     assertThat(table.plus(missed(3, 1, false)).of(0).wasMissedWithoutLoss(window(3))).isFalse();
     assertThat(table.plus(missed(3, 0, true)).of(0).wasMissedWithoutLoss(window(3))).isFalse();
+  }
+
+  @Test
+  void aResultThatRacedWithAMissedCutIsRecounted() {
+    assertThat(obstacleToRecountingARace(0)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: CUT-1, a result that raced with a cut has no bill under a new leader",
+      withExceptions = AssertionError.class)
+  void aResultThatRacedWithAMissedCutIsRecountedIfANewLeaderKeptItsOffsets() {
+    assertThat(obstacleToRecountingARace(1)).isEmpty();
+  }
+
+  /**
+   * The result reached offset 15, and the cut is at 12. The log still has the first leader's
+   * batches up to 20, which shows that none of them was replaced.
+   */
+  private static Optional<UnrecountableReason> obstacleToRecountingARace(int epochAtCut) {
+    AcceptedCuts table = table(read(0, 0), read(1, 10), missed(2, epochAtCut, false));
+    var result = new PartitionWindowOffsets(10, 15, false);
+    var range =
+        new CompletenessCheckedRead.Range(
+            0, window(1), window(2), window(2) - window(1), windowMs -> result);
+    var recount = new CompletenessCheckedRead(range, (windowMs, batch) -> {});
+    recount.locatedExactly(10);
+    recount.letOverrule(table.of(0)::wasMissedWithoutLoss);
+    recount.take(Toy.blockOfEpoch(10, 12, window(1), 0));
+    recount.take(Toy.blockOfEpoch(12, 20, window(2), 0));
+    assertThat(recount.isDone()).isTrue();
+    return recount.obstacle();
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events are written out in bytes, so that no parser of schemas has a hand in them. */
 class ProtobufTest {
@@ -254,6 +255,22 @@ class ProtobufTest {
     assertThat(events.decode(order, event)).isNull();
     assertThat(event.number(0)).isEqualTo(7);
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 * 2_000_000L);
+  }
+
+  /** A verifier that runs out of memory on an event calls it invalid. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-1, the verifier builds every known message of an event",
+      withExceptions = AssertionError.class)
+  void theVerifierKeepsNoMoreThanANodeOfWhatAJobDoesNotRead() {
+    Events events = new Events(settings("int32", "message: Order"), "v: {type: integer}");
+    int entries = 100_000;
+    byte[] order = bytes("0807" + "1200".repeat(entries));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(events.verifies(order)).isTrue();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200L * entries);
   }
 
   @ParameterizedTest
