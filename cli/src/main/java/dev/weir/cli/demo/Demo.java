@@ -2,7 +2,6 @@ package dev.weir.cli.demo;
 
 import dev.weir.cli.demo.DemoControlServer.Answer;
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.cli.watch.RawResultRecord;
@@ -17,10 +16,13 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
@@ -36,7 +38,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 public final class Demo implements AutoCloseable {
 
   private static final TopicNames TOPICS = new TopicNames("weir");
-  private static final String JOB = "examples/pacing-breakdown.yaml";
   private static final String QUERY = "pacing";
   private static final long WINDOW_MS = 10_000;
   private static final Pattern RUNNING = Pattern.compile("is running, at (\\S+)\\R");
@@ -56,9 +57,11 @@ public final class Demo implements AutoCloseable {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final DemoSize size;
+  private final OptionalInt httpPort;
   private final PrintStream out = System.out;
-  private final DemoProcesses processes = new DemoProcesses();
-  private final DemoControlServer controls = new DemoControlServer();
+  private final DemoProcesses processes;
+  private final DemoControlServer controls;
+  private final Path job;
 
   private volatile long firstWindowMs;
 
@@ -68,8 +71,12 @@ public final class Demo implements AutoCloseable {
   private long restartMs = NEVER;
   private int bursts;
 
-  public Demo(DemoSize size) throws IOException {
+  public Demo(DemoSize size, OptionalInt httpPort, Path dataDir) throws IOException {
     this.size = size;
+    this.httpPort = httpPort;
+    processes = new DemoProcesses(dataDir);
+    job = Files.writeString(processes.folder().resolve("job.yaml"), DemoJob.text(size));
+    controls = new DemoControlServer();
   }
 
   /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */
@@ -120,7 +127,7 @@ public final class Demo implements AutoCloseable {
     }
   }
 
-  /** A node chooses a free port, and names it once it is running. */
+  /** A node names its port once it is running. */
   private String awaitAddress(ChildProcess node) throws InterruptedException {
     while (true) {
       Matcher running = RUNNING.matcher(node.output());
@@ -226,12 +233,12 @@ public final class Demo implements AutoCloseable {
   private ChildProcess startNode(int node) {
     String name = "node-" + node;
     List<Object> options = new ArrayList<>();
-    Collections.addAll(
-        options, "--job", InstallDirectory.path().resolve(JOB), "--cpus", size.nodeCpus());
+    Collections.addAll(options, "--job", job, "--cpus", size.nodeCpus());
     Collections.addAll(
         options, "--data-dir", processes.folder().resolve(name), "--start", firstWindowMs);
     if (node == 1) {
       Collections.addAll(options, "--demo-control", controls.url(), "--currency", "USD");
+      httpPort.ifPresent(port -> Collections.addAll(options, "--http-port", port));
     } else {
       Collections.addAll(options, "--http-port", 0, "--roles", "reader,merger");
     }
@@ -244,6 +251,7 @@ public final class Demo implements AutoCloseable {
         "generate",
         "--scenario=steady",
         "--scale=" + size.scale(),
+        "--campaigns=" + size.campaigns(),
         "--rate=" + eventsPerSecond,
         "--seed=" + seed,
         "--start-at=" + startMs,

@@ -33,8 +33,15 @@ final class DemoProcesses implements AutoCloseable {
   private final Map<String, ChildProcess> children = new HashMap<>();
   private boolean closed;
 
-  DemoProcesses() throws IOException {
-    folder = Files.createTempDirectory(InstallDirectory.scratch(), "demo-");
+  /** Makes a folder of its own in {@code parent}, and deletes only that. */
+  DemoProcesses(Path parent) {
+    try {
+      folder = Files.createTempDirectory(Files.createDirectories(parent.toAbsolutePath()), "demo-");
+    } catch (IOException e) {
+      throw new SetupException(
+          "Cannot write in %s. Give --data-dir a folder that you can write to.".formatted(parent),
+          e);
+    }
     cleanup = CleanupOnExit.toDelete(folder);
     kafka =
         LocalKafka.in(folder)

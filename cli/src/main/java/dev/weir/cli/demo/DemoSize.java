@@ -6,7 +6,7 @@ package dev.weir.cli.demo;
  * @param scale the share of the reference load
  * @param nodeCpus each node's budget: enough to decode all of the normal load, but not of a burst
  */
-public record DemoSize(double scale, int nodes, double nodeCpus) {
+public record DemoSize(double scale, int campaigns, int nodes, double nodeCpus) {
 
   private static final int USUAL_BURST_FACTOR = 5;
   private static final int LARGEST_BURST_FACTOR = 15;
