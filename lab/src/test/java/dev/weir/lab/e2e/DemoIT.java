@@ -12,9 +12,11 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,11 +27,28 @@ class DemoIT {
   @Test
   void theDemoOfAReleaseSurvivesItsButtonsVerifiesItselfAndLeavesNothingBehind() throws Exception {
     Path launcher = unpackRelease();
-    List<String> command = List.of(launcher.toString(), "demo", "--duration=40", "--scale=0.001");
+    assertThat(launcher.resolveSibling("journal")).doesNotExist();
+    assertThat(brokenLinks(launcher.getParent())).isEmpty();
+    Path data = Files.createDirectory(folder.resolve("my data"));
+    Path usersFile = Files.createFile(data.resolve("notes.txt"));
+    List<String> command =
+        List.of(
+            launcher.toString(),
+            "demo",
+            "--duration=40",
+            "--scale=0.001",
+            "--http-port=0",
+            "--data-dir=" + data);
     try (ChildProcess demo = ChildProcess.start(command, folder.resolve("demo.log"))) {
       URI dashboard = URI.create(awaitText(demo, "Dashboard: (\\S+)"));
       Path files = Path.of(awaitText(demo, "deletes (.+)"));
+      assertThat(files).hasParentRaw(data);
+      assertThat(dashboard.getPort()).as("a port that the system chose").isGreaterThan(9000);
       awaitText(demo, "(pacing) ");
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () -> assertThat(get(dashboard, "/api/budgets/daily")).contains("c0000", "c0040"));
       List<ProcessHandle> processes =
           ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
       assertThat(processes)
@@ -45,7 +64,22 @@ class DemoIT {
           .atMost(Site.PATIENCE)
           .until(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
       assertThat(Files.exists(files)).isFalse();
+      assertThat(usersFile).exists();
     }
+  }
+
+  /** The relative links of a folder's pages that lead to no file. */
+  private static List<Path> brokenLinks(Path root) throws Exception {
+    Pattern link = Pattern.compile("]\\((?![a-z]+:)([^)#\\s]+)[^)\\s]*\\)");
+    List<Path> targets = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        String prose = Files.readString(page).replaceAll("(?s)```.*?```", "");
+        link.matcher(prose).results().forEach(to -> targets.add(page.resolveSibling(to.group(1))));
+      }
+    }
+    assertThat(targets).isNotEmpty();
+    return targets.stream().filter(target -> !Files.exists(target)).toList();
   }
 
   /** The folder's name has a space, as a user's may. */
@@ -59,6 +93,11 @@ class DemoIT {
     try (var made = Files.newDirectoryStream(place, "weir-[0-9]*.tar.gz")) {
       return Path.of(made.iterator().next().toString().replace(".tar.gz", "/weir"));
     }
+  }
+
+  private static String get(URI dashboard, String path) throws Exception {
+    HttpRequest request = HttpRequest.newBuilder(dashboard.resolve(path)).build();
+    return HttpClient.newHttpClient().send(request, BodyHandlers.ofString()).body();
   }
 
   private static int press(URI dashboard, String button) throws Exception {
