@@ -1,7 +1,7 @@
 resources: [nodes.yaml, gateways.yaml, monitoring.yaml]
 
 images:
-  - {name: weir, newName: weir, newTag: 0.2.0} # Where you pushed the image.
+  - {name: weir, newName: weir, newTag: 0.3.0} # Where you pushed the image.
 
 configMapGenerator:
   - name: weir-kafka
