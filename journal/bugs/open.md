@@ -1,0 +1,42 @@
+# Open bugs, by id
+
+[The known issues](../../docs/known-issues.md) give these to users by symptom and remedy, with no ids. Each test here is expected to fail, and names its id: `git grep 'Known issue'` finds them.
+[What was seen only in single runs](../runs/seen-in-trials.md) has an entry of its own.
+
+| Id | Symptom | Test |
+|---|---|---|
+| GATEWAY-44 | A gateway runs out of memory after inexact windows of the large load | None |
+| J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
+| STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
+| QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
+| HELP-2 | Under `--exact`, one slow reader of dozens makes all fall behind | None |
+| UNIQUE-2 | `weir status` does not say when a query with `unique` or low priority has stopped | None |
+| START-9 | With a million groups, a job that starts under load takes a minute to catch up | None |
+| J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
+| J-58 | Input is left unread with no known cause | None |
+| KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
+| HELP-1 | Two faults of readers close together leave input unread, although others have time | `PeakFaultsTest` |
+| J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
+| QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
+| KNOWN-21 | Under `--exact`, partials' offsets alone can fill a merger | `MergerTest` |
+| BOUNDS-10 | A new job that is overloaded from its start has wide bounds | `LearnedBoundsTest`, `SkippedRangeBoundsTest`, `SkippedRangeCoverageTest` |
+| BOUNDS-13 | Totals over skipped input are wide until their recounts | `PacedCampaignTotalTest`, `SimulationIT` |
+| J-65 | A group that was partly evicted has a very high upper bound | `ManyGroupsTest` |
+| J-60 | A composed `MIN` or `MAX` is opened by a source that cannot add to it | `SourcesTest` |
+| J-61 | A recount that is too large is given up | `LargeRecountTest` |
+| PACING-3 | Totals cannot use a recount that outgrows the gateway, or a name of over a megabyte | `HugeRecountTest`, `LargeRecountTest` |
+| CHANGE-1 | A removed query's last windows are not recounted if its `lateness` is long | `PendingLeadOutsTest` |
+| TOLERANCE-5 | A total is degraded although its own group is within the `tolerance` | `UnusedByGroupTest` |
+| DISK-2 | A total is refused if its rollups do not fit `--disk-mb` | `ChurnTest` |
+| J-70 | A percentile inside an expression has no total | `ComputedTotalsTest` |
+| GATEWAY-5 | In event time, a new measure has no `pace` over the time before it was added | `PaceTest` |
+| CUT-1 | A result that raced with a guessed cut has no bill if the leader changed too | `AcceptedCutsTest` |
+| GUARD-1 | A part of `WHERE` that could itself fail does not guard a lookup's key | `GuardedLookupKeyTest` |
+| SOURCES-2 | A query that groups by a field of another source's key leaves an invalid event out | `SqlMeaningTest` |
+| TABLES-28 | An outage's changes to a table are dated only if they are in order or fit the heap | `TableCopierTest` |
+| DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
+| J-67 | A new gateway of a million groups is slow | None |
+| GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
+| QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
+| KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
+| J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
