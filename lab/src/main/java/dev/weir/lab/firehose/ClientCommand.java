@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Times results apart from a judge, whose work on a million rows delays its own consumers. */
@@ -40,12 +41,23 @@ final class ClientCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "N", description = "Listen for so long.")
   private long seconds = 60;
 
+  @Option(names = "--clients", paramLabel = "N", description = "So many share the shards.")
+  private int clients = 1;
+
+  @Option(names = "--turn", paramLabel = "I", description = "This client's, from 0.")
+  private int turn;
+
   private final NavigableMap<Long, List<Long>> delaysMs = new ConcurrentSkipListMap<>();
 
   @Override
   public Integer call() throws InterruptedException {
+    if (turn < 0 || turn >= clients) {
+      throw new ParameterException(spec.commandLine(), "--turn must be from 0 to below --clients");
+    }
     ClientWork.warmUp();
-    var client = new JudgedTopicFeed.Client(/* hasOneConsumer= */ false, this::work);
+    var client =
+        new JudgedTopicFeed.Client(
+            /* hasOneConsumer= */ false, this::work, shard -> shard % clients == turn);
     var feed =
         new JudgedTopicFeed(
             kafka.connect(),

@@ -141,6 +141,13 @@ public final class FirehoseCommand {
     @Option(names = "--one-consumer", description = "Read all shards on one thread.")
     private boolean hasOneConsumer;
 
+    // Spares the brokers a copy of each result while a client is timed. Off because a judge then
+    // cannot tell what is late. See journal/decisions/rows-in-order-of-counts.md.
+    @Option(
+        names = "--untimed",
+        description = "Read only between closes, and give the brokers' stamps as times.")
+    private boolean isUntimed;
+
     // Shows which step makes a close slow. Off because only Weir's nodes report their steps. See
     // journal/decisions/rows-to-batches.md.
     @Option(names = "--timeline", description = "Print the steps of each close at the end.")
@@ -157,13 +164,21 @@ public final class FirehoseCommand {
     @Option(names = "--json", description = "Print a JSON object on each line.")
     private boolean json;
 
+    private ResultJudge.Timing timing() {
+      if (isUntimed) {
+        return ResultJudge.Timing.BROKERS_STAMPS;
+      }
+      return hasOneConsumer
+          ? ResultJudge.Timing.ONE_CONSUMER
+          : ResultJudge.Timing.CONSUMER_FOR_EACH_SHARD;
+    }
+
     @Override
     public Integer call() throws InterruptedException {
       long stopMs = System.currentTimeMillis() + 1000 * seconds;
       List<WindowReport> reports = new ArrayList<>();
       try (ResultJudge judge =
-          new ResultJudge(
-              kafka.connect(), load.topic, jobs, load.pumps, hasOneConsumer, this::isMine)) {
+          new ResultJudge(kafka.connect(), load.topic, jobs, load.pumps, timing(), this::isMine)) {
         if (!json) {
           out().println(WindowReport.HEADING);
         }

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,8 +39,16 @@ final class JudgedTopicFeed implements AutoCloseable {
    *
    * @param hasOneConsumer or else one for each partition, each on its own thread
    * @param work gives each consumer what it must do before it has a record
+   * @param reads whether a partition's own consumer is to read now
    */
-  record Client(boolean hasOneConsumer, Supplier<Consumer<ConsumerRecord<byte[], byte[]>>> work) {}
+  record Client(
+      boolean hasOneConsumer,
+      Supplier<Consumer<ConsumerRecord<byte[], byte[]>>> work,
+      IntPredicate reads) {
+    Client(boolean hasOneConsumer, Supplier<Consumer<ConsumerRecord<byte[], byte[]>>> work) {
+      this(hasOneConsumer, work, partition -> true);
+    }
+  }
 
   /** Some records, and when the client had them. */
   record Arrival(long atMs, List<ConsumerRecord<byte[], byte[]>> records) {}
@@ -115,6 +124,9 @@ final class JudgedTopicFeed implements AutoCloseable {
       }
       var work = client.work().get();
       while (true) {
+        while (!client.reads().test(partition.partition())) {
+          Thread.sleep(PAUSE.toMillis());
+        }
         var polled = consumer.poll(PAUSE);
         for (TopicPartition each : polled.partitions()) {
           var records = polled.records(each);

@@ -34,6 +34,15 @@ public final class ResultJudge implements AutoCloseable {
 
   private static final Pattern WINDOW_START = Pattern.compile("\"window_start\":(\\d{1,18}),");
 
+  /** When a result counts as having come. */
+  enum Timing {
+    CONSUMER_FOR_EACH_SHARD,
+    ONE_CONSUMER,
+
+    /** It reads only between closes, so as to leave the brokers to a client that is timed. */
+    BROKERS_STAMPS
+  }
+
   /** One job's results. */
   private static final class Results {
     final String job;
@@ -53,6 +62,7 @@ public final class ResultJudge implements AutoCloseable {
   }
 
   private final int pumps;
+  private final Timing timing;
   private final LongPredicate judges;
   private final StrictResultParser parser =
       new StrictResultParser(JobFile.parse(JobFile.defaultText()));
@@ -64,24 +74,24 @@ public final class ResultJudge implements AutoCloseable {
 
   /** One that times results as a client with a consumer for each shard has them. */
   public ResultJudge(KafkaSettings kafka, String topic, List<String> namespaces, int pumps) {
-    this(kafka, topic, namespaces, pumps, false, windowMs -> true);
+    this(kafka, topic, namespaces, pumps, Timing.CONSUMER_FOR_EACH_SHARD, windowMs -> true);
   }
 
   /**
    * Starts to listen.
    *
    * @param namespaces those of the jobs, which must all read the topic
-   * @param hasOneConsumer whether one thread must read all of a job's shards
    * @param judges whether it judges the window that starts then, and not some other judge
    */
-  public ResultJudge(
+  ResultJudge(
       KafkaSettings kafka,
       String topic,
       List<String> namespaces,
       int pumps,
-      boolean hasOneConsumer,
+      Timing timing,
       LongPredicate judges) {
     this.pumps = pumps;
+    this.timing = timing;
     this.judges = judges;
     nextWindowMs = AckedWindowSums.windowOf(System.currentTimeMillis());
     ClientWork.warmUp();
@@ -91,7 +101,10 @@ public final class ResultJudge implements AutoCloseable {
             AckedWindowSums.topicFor(topic),
             nextWindowMs,
             new JudgedTopicFeed.Client(true, () -> record -> {}));
-    var client = new JudgedTopicFeed.Client(hasOneConsumer, ClientWork::new);
+    var client =
+        timing == Timing.BROKERS_STAMPS
+            ? new JudgedTopicFeed.Client(false, () -> record -> {}, shard -> !isQuiet())
+            : new JudgedTopicFeed.Client(timing == Timing.ONE_CONSUMER, ClientWork::new);
     for (String job : namespaces) {
       jobs.add(
           new Results(
@@ -168,8 +181,14 @@ public final class ResultJudge implements AutoCloseable {
                 .filter(json -> !isForAnotherJudge(json))
                 .map(parser::parse)
                 .toList()
-                .forEach(result -> hear(results, result, news.atMs())));
+                .forEach(result -> hear(results, result, timeOf(news))));
     return arrival.isPresent();
+  }
+
+  private long timeOf(JudgedTopicFeed.Arrival news) {
+    return timing == Timing.BROKERS_STAMPS
+        ? news.records().get(news.records().size() - 1).timestamp()
+        : news.atMs();
   }
 
   /** It looks only at the start of a record, since to parse it all is most of a judge's work. */
