@@ -427,9 +427,9 @@ public final class MergerReplica {
     share.prefer(isPreferred);
   }
 
-  /** Whether it leads a shard of long windows. */
-  public boolean leadsLongWindows() {
-    return hasLongWindows && state().leads();
+  /** As {@link Merger#hasLongWindows}. */
+  public boolean hasLongWindows() {
+    return hasLongWindows;
   }
 
   /** Has it take its share of the lead, and be watched early, before it has seen a long window. */
@@ -449,7 +449,8 @@ public final class MergerReplica {
   /** Whether it has yet to publish a long window that could still be on time. */
   public boolean isInLongClose(long nowMs) {
     long longestMs = Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2);
-    return leadsLongWindows()
+    return hasLongWindows
+        && state().leads()
         && owedSinceMs <= nowMs
         && nowMs - schedule.windowOf(nowMs) < longestMs;
   }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -51,7 +52,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private final NodeContext context;
   private final Supplier<Set<Integer>> merging;
   private final Supplier<Set<Integer>> publishing;
-  private final Supplier<Set<Integer>> publishingLongWindows;
+  private final Supplier<Set<Integer>> mergingLongWindows;
   private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
 
   /** Null after a failure, and when the shards that it merges have changed. */
@@ -66,8 +67,8 @@ public final class LateMarkTask implements WorkerThread.Task {
       NodeContext context,
       Supplier<Set<Integer>> merging,
       Supplier<Set<Integer>> publishing,
-      Supplier<Set<Integer>> publishingLongWindows) {
-    this.publishingLongWindows = publishingLongWindows;
+      Supplier<Set<Integer>> mergingLongWindows) {
+    this.mergingLongWindows = mergingLongWindows;
     this.merging = merging;
     this.context = context;
     admin = context.admin();
@@ -88,7 +89,8 @@ public final class LateMarkTask implements WorkerThread.Task {
     int shards = partitions.stream().mapToInt(each -> each.partition() + 1).max().orElse(0);
     boolean worked = true;
     for (TopicPartition partition : partitions) {
-      worked &= canWait(partition) || catchUp(partition, shards);
+      boolean leads = publishing.get().contains(partition.partition());
+      worked &= (leads && isInLongClose(partition)) || catchUp(partition, shards, leads);
     }
     workedNs = worked ? System.nanoTime() : workedNs;
     if (markers.isEmpty()) {
@@ -99,14 +101,15 @@ public final class LateMarkTask implements WorkerThread.Task {
   }
 
   /**
-   * A shard's leader writes its own receipts, and no mark is due before the deadline. So it does
-   * not fetch a large result back while brokers are still taking others, or serving consumers.
+   * A shard's leader writes its own receipts, and no mark is due before the deadline. So neither
+   * replica fetches a large result while brokers are still taking others, or serving consumers,
+   * unless the standby sees that a receipt is missing.
    */
-  private boolean canWait(TopicPartition partition) {
+  private boolean isInLongClose(TopicPartition partition) {
     long nowMs = context.clock().nowMs();
     Job job = jobAt(nowMs);
     return nowMs - job.windowOf(nowMs) < Math.min(job.deadlineMs(), job.windowLengthMs() / 2)
-        && publishingLongWindows.get().contains(partition.partition());
+        && mergingLongWindows.get().contains(partition.partition());
   }
 
   private Job jobAt(long timeMs) {
@@ -124,7 +127,7 @@ public final class LateMarkTask implements WorkerThread.Task {
         : Math.min(REST_MS, job.windowLengthMs() - sinceCloseMs + 2 * REST_NEAR_CLOSE_MS);
   }
 
-  private boolean catchUp(TopicPartition partition, int shards) {
+  private boolean catchUp(TopicPartition partition, int shards, boolean leads) {
     try {
       if (log == null) {
         log = new BatchFollower(context.kafka(), partition.topic(), new long[shards], this::take);
@@ -136,12 +139,11 @@ public final class LateMarkTask implements WorkerThread.Task {
         marker = new ShardLateMarker(context, partition, start(partition, end));
         markers.put(partition, marker);
       }
-      boolean isFirst = publishing.get().contains(partition.partition());
-      marker.catchUp(
-          log,
-          end,
-          isFirst,
-          () -> log.end(partition.partition(), IsolationLevel.READ_COMMITTED, ANSWER_TIME));
+      LongSupplier readableEnd =
+          () -> log.end(partition.partition(), IsolationLevel.READ_COMMITTED, ANSWER_TIME);
+      if (!isInLongClose(partition) || marker.mayLackAReceipt(log, end, readableEnd)) {
+        marker.catchUp(log, end, leads, readableEnd);
+      }
       return true;
     } catch (KafkaException | SetupException e) {
       if (e instanceof OffsetOutOfRangeException) {

@@ -82,6 +82,23 @@ final class ShardLateMarker {
     }
   }
 
+  /**
+   * Looks only at the partition's last batch. A receipt's transaction is aborted, so that is a
+   * commit marker if the last result has none.
+   */
+  boolean mayLackAReceipt(BatchFollower log, long end, LongSupplier readableEnd) {
+    if (position >= end || results.hasOpenMarks()) {
+      return true; // Nothing is saved by waiting, or something is at stake.
+    }
+    long beforeMs = context.clock().nowMs() - RECEIPT_PATIENCE_MS;
+    return readableEnd.getAsLong() >= end
+        && log.endsWith(partition.partition(), end, PATIENCE, last -> isACommit(last, beforeMs));
+  }
+
+  static boolean isACommit(FetchedBatch batch, long beforeMs) {
+    return batch.isMarker() && !batch.isAbortMarker() && batch.timestampMs() < beforeMs;
+  }
+
   /** It seldom writes, and so keeps no producer in between. */
   private void afterFencing(Runnable transaction) {
     try (writer) {

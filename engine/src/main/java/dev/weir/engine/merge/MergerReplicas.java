@@ -204,8 +204,8 @@ public final class MergerReplicas implements AutoCloseable {
     return shards().stream().filter(shard -> running.get(shard).replica().state().leads()).toList();
   }
 
-  public synchronized List<Integer> publishingLongWindows() {
-    return shards().stream().filter(n -> running.get(n).replica().leadsLongWindows()).toList();
+  public synchronized List<Integer> mergingLongWindows() {
+    return shards().stream().filter(n -> running.get(n).replica().hasLongWindows()).toList();
   }
 
   /** Whether it publishes any shard. This never blocks, so a reader thread may ask. */

@@ -324,7 +324,7 @@ public final class Node implements AutoCloseable {
               context,
               () -> pipelines.shards(MergerReplicas::shards),
               () -> pipelines.shards(MergerReplicas::publishing),
-              () -> pipelines.shards(MergerReplicas::publishingLongWindows));
+              () -> pipelines.shards(MergerReplicas::mergingLongWindows));
       closers.push(context.start("late-marks", marks)::abandon);
     }
     available = pipelines.available();

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -168,6 +169,19 @@ public final class BatchFollower implements AutoCloseable {
             .orWhile(() -> nowMs() - firstLeaderMs <= CONFIRMATION_MS + patience.toMillis()),
         () -> poll(each -> each == partition, BACKOFF_MS),
         () -> whyStuck(partition));
+  }
+
+  /**
+   * Between {@linkplain #read reads}, tests the batch before an offset, or the last of any that
+   * came with it. The usual receiver gets none of them.
+   */
+  public boolean endsWith(
+      int partition, long end, Duration patience, Predicate<FetchedBatch> test) {
+    boolean[] passes = {false};
+    batches.glance(
+        batch -> passes[0] = test.test(batch),
+        () -> read(partition, Math.max(0, end - 1), end, patience));
+    return passes[0];
   }
 
   private String whyStuck(int partition) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
@@ -29,6 +30,9 @@ final class BatchReader {
   private final ObjIntConsumer<FetchedBatch> onBatch;
   private final Set<Node> asking = new HashSet<>();
   private boolean hasFetchEnded;
+
+  /** Takes the batches in the usual receiver's place. Null but for a {@link #glance}. */
+  private Consumer<FetchedBatch> onlooker;
 
   /** Advances {@code positions}, one for each partition, in place. Its user may move them too. */
   BatchReader(
@@ -93,9 +97,23 @@ final class BatchReader {
         positions[partition] = batch.baseOffset();
         return;
       }
-      onBatch.accept(batch, partition);
+      if (onlooker == null) {
+        onBatch.accept(batch, partition);
+        epochs.read(partition, batch);
+      } else {
+        onlooker.accept(batch);
+      }
       positions[partition] = batch.nextOffset();
-      epochs.read(partition, batch);
+    }
+  }
+
+  /** Does some reading that leaves no trace of the batches, which go to another receiver. */
+  void glance(Consumer<FetchedBatch> receiver, Runnable reading) {
+    onlooker = receiver;
+    try {
+      reading.run();
+    } finally {
+      onlooker = null;
     }
   }
 
