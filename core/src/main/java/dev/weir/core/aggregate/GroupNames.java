@@ -72,19 +72,6 @@ public final class GroupNames {
     return size++;
   }
 
-  /** Appends copies of those of some other names that are numbered between two numbers. */
-  public void addAll(GroupNames others, int from, int to) {
-    int at = starts[size];
-    int length = others.starts[to] - others.starts[from];
-    reserve(size + to - from, Math.addExact(at, length));
-    System.arraycopy(others.buffer, others.starts[from], buffer, at, length);
-    int shift = at - others.starts[from];
-    for (int number = from; number < to; number++) {
-      starts[size + 1 + number - from] = others.starts[number + 1] + shift;
-    }
-    size += to - from;
-  }
-
   public byte[] copyOf(int number) {
     return Arrays.copyOfRange(buffer, starts[number], starts[number + 1]);
   }

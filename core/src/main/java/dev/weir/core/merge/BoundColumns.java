@@ -48,6 +48,13 @@ final class BoundColumns {
     }
   }
 
+  /** Makes a row the same as the one before. */
+  void repeat(int row) {
+    set(row, estimates[row - 1], lows[row - 1], highs[row - 1]);
+    standardErrors[row] = standardErrors[row - 1];
+    replicates[row] = replicates[row - 1];
+  }
+
   Bound get(int row) {
     Bound bound = new Bound(estimates[row], lows[row], highs[row]);
     return hasErrors ? bound.withError(standardErrors[row], replicates[row]) : bound;

@@ -287,8 +287,10 @@ public final class ResultBuilder {
     rows.names().reserve(0, rows.names().start(rows.size()) + names.start(names.size()));
     int[] groups = new int[BoundColumns.MOST_ROWS];
     byte[] flags = new byte[groups.length];
-    for (int from = 0; from < tail.size(); from += groups.length) {
-      int count = tail.listRows(from, groups);
+    int[] all = tail.listRows();
+    for (int from = 0; from < all.length; from += groups.length) {
+      int count = Math.min(groups.length, all.length - from);
+      System.arraycopy(all, from, groups, 0, count);
       if (sketches != null || evicted.isPresent()) {
         count = addUnusualRows(names, groups, count, bySource, extremes);
       }

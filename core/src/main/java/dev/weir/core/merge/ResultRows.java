@@ -89,11 +89,8 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
   int append(GroupNames all, int[] numbers, byte[] itsFlagCodes, int count) {
     int first = size();
     System.arraycopy(itsFlagCodes, 0, flagCodes, first, count);
-    for (int from = 0, to = 1; from < count; from = to++) {
-      while (to < count && numbers[to] == numbers[to - 1] + 1) {
-        to++;
-      }
-      names.addAll(all, numbers[from], numbers[to - 1] + 1);
+    for (int row = 0; row < count; row++) {
+      names.add(all.buffer(), all.start(numbers[row]), all.length(numbers[row]));
     }
     return first;
   }

@@ -68,6 +68,12 @@ final class TailBounds {
   /** Null until it is needed, which it never is for a source that only says which groups exist. */
   private Peers[] peersByClass;
 
+  // Of the block in hand, if offsets were skipped.
+  private final double[] values = new double[BoundColumns.MOST_ROWS];
+  private final double[] eventCounts = new double[BoundColumns.MOST_ROWS];
+  private final double[] skippedAmounts = new double[BoundColumns.MOST_ROWS];
+  private final double[] deviations = new double[BoundColumns.MOST_ROWS];
+
   private final int[] oneGroup = new int[1];
   private final BoundColumns oneBound = new BoundColumns();
 
@@ -162,6 +168,11 @@ final class TailBounds {
     return Long.SIZE - Long.numberOfLeadingZeros((long) events);
   }
 
+  /** Whether offsets were skipped that may add to its source. */
+  boolean isExtrapolated() {
+    return deep != null;
+  }
+
   /** Bounds a block of groups. The columns must be clear. */
   void fill(int[] groups, int count, ConfidenceConstants confidence, BoundColumns into) {
     if (deep != null && peersByClass == null) {
@@ -171,8 +182,15 @@ final class TailBounds {
       double value = tail.value(groups[row], source);
       into.set(row, value, value, value);
     }
-    for (int row = 0; deep != null && row < count; row++) {
-      extrapolate(groups[row], confidence, into, row);
+    if (deep != null) {
+      gather(groups, count, into);
+      for (int row = 0; row < count; row++) {
+        if (row > 0 && isAsBefore(row)) {
+          into.repeat(row);
+        } else {
+          extrapolate(confidence, into, row);
+        }
+      }
     }
     if (unread != null) {
       into.clear(); // The worst case that follows leaves no use for a standard error.
@@ -189,12 +207,29 @@ final class TailBounds {
     return oneBound.get(0);
   }
 
-  /** The row has the amount that was read. */
-  private void extrapolate(int group, ConfidenceConstants confidence, BoundColumns into, int row) {
-    double value = into.lows[row];
-    double events = skips.events[source][group];
-    double skipped = skips.amounts[source][group];
-    double deviation = skips.deviations[source][group];
+  /** In a loop this short, the cache misses overlap. Each row has the amount that was read. */
+  private void gather(int[] groups, int count, BoundColumns read) {
+    System.arraycopy(read.lows, 0, values, 0, count);
+    for (int row = 0; row < count; row++) {
+      eventCounts[row] = skips.events[source][groups[row]];
+      skippedAmounts[row] = skips.amounts[source][groups[row]];
+      deviations[row] = skips.deviations[source][groups[row]];
+    }
+  }
+
+  /** Of a count it mostly is, since rows are in the order of their counts. */
+  private boolean isAsBefore(int row) {
+    return values[row] == values[row - 1]
+        && eventCounts[row] == eventCounts[row - 1]
+        && skippedAmounts[row] == skippedAmounts[row - 1]
+        && deviations[row] == deviations[row - 1];
+  }
+
+  private void extrapolate(ConfidenceConstants confidence, BoundColumns into, int row) {
+    double value = values[row];
+    double events = eventCounts[row];
+    double skipped = skippedAmounts[row];
+    double deviation = deviations[row];
     Peers peers = peersByClass[classOf(events)];
     double mean = meanEvent(value, events, peers.typicalEvent());
     double reach = Math.max(peers.leastReach(), learned ? mean * peers.reach() : 0);

@@ -17,6 +17,11 @@ import java.util.stream.Stream;
 final class TailMeasures {
   private static final double EXACT_BELOW = 0x1p53;
 
+  private static final double FEWEST_PARTS = 1000;
+
+  /** A number with up to eight decimal places is quick to write. */
+  private static final double MOST_PARTS = 1e8;
+
   /** The marks of a row in which some measure is not exact, and in which one misses its target. */
   static final int INEXACT = 1;
 
@@ -124,6 +129,8 @@ final class TailMeasures {
   private void fillRatio(Formula formula, BoundColumns into) {
     BoundColumns topAlone = source(formula.top(), false);
     BoundColumns bottomAlone = source(formula.bottom(), false);
+    boolean isExtrapolated =
+        bySource[formula.top()].isExtrapolated() || bySource[formula.bottom()].isExtrapolated();
     double worstTop = worstCases[formula.top()];
     double worstBottom = worstCases[formula.bottom()];
     Scale scale = new Scale(formula);
@@ -150,8 +157,39 @@ final class TailMeasures {
             likely == 0 ? Double.NaN : scale.of(into.estimates[row], likely),
             scale.of(into.lows[row], most),
             least == 0 ? Double.POSITIVE_INFINITY : scale.of(into.highs[row], least));
+        if (isExtrapolated && into.lows[row] < into.highs[row]) {
+          shorten(into, row);
+        }
       }
     }
+  }
+
+  /**
+   * Seventeen digits would cost a writer and each client more than the rest of the row, and an
+   * extrapolated ratio has two that mean anything. Its ends move outwards.
+   */
+  private static void shorten(BoundColumns ratios, int row) {
+    double low = ratios.lows[row];
+    double high = ratios.highs[row];
+    double lower = Math.min(low, rounded(low, high - low, -1));
+    double higher = Math.max(high, rounded(high, high - low, 1));
+    double estimate = rounded(ratios.estimates[row], high - low, 0);
+    ratios.set(row, Math.max(lower, Math.min(higher, estimate)), lower, higher);
+  }
+
+  /** Down, to the nearest or up. It moves by a thousandth of itself and of the width at most. */
+  private static double rounded(double value, double width, int direction) {
+    double size = Math.min(width, Math.abs(value));
+    for (double parts = 1; size > 0 && parts <= MOST_PARTS; parts *= 10) {
+      if (size * parts >= FEWEST_PARTS) {
+        double units = value * parts;
+        return (direction < 0
+                ? Math.floor(units)
+                : direction > 0 ? Math.ceil(units) : Math.rint(units))
+            / parts;
+      }
+    }
+    return value;
   }
 
   /** As {@link Bound#ofValues}. It says whether it changed the sum. */

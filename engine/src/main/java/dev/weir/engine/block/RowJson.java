@@ -12,22 +12,22 @@ import dev.weir.kafka.produce.RowText;
 import dev.weir.kafka.produce.RowText.Passage;
 import dev.weir.kafka.produce.RowText.Phrase;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Writes a block's rows as JSON, with no object for a row. It tells the {@link RowText} what it has
- * written before: the text between the values, short names, and small exact counts. One thread owns
- * an instance.
+ * written before: the text between the values, short names, small exact counts, and the end of the
+ * row before. One thread owns an instance.
  */
 public final class RowJson {
   private static final byte QUOTE = '"';
 
-  /** So many names of each field are remembered, and so many ends of rows: two to this power. */
+  /** So many names of each field are remembered: two to this power. */
   private static final int KNOWN_BITS = 8;
 
   /** A number and its member's name. A decimal field's value may have a scale's zeros besides. */
@@ -54,6 +54,12 @@ public final class RowJson {
   /** The first has all that comes before it in a row. */
   private final Phrase[] beforeField;
 
+  /** The same with the quote that opens a text. */
+  private final Phrase[] beforeText;
+
+  /** All up to the first estimate. It is remembered as part of the last field. */
+  private final Phrase afterFields;
+
   private final Known[][] knownValues;
 
   private final int headerBytes;
@@ -72,14 +78,20 @@ public final class RowJson {
     start(json, "row", heading).raw(",\"group\":{");
     fields = heading.groupFields().toArray(Field[]::new);
     beforeField = new Phrase[fields.length];
+    beforeText = new Phrase[fields.length];
     for (int i = 0; i < fields.length; i++) {
-      beforeField[i] =
-          new Phrase(json.raw(i == 0 ? "" : ",").string(fields[i].name()).raw(":").take());
+      byte[] before = json.raw(i == 0 ? "" : ",").string(fields[i].name()).raw(":").take();
+      beforeField[i] = new Phrase(before);
+      beforeText[i] = new Phrase(json.raw(before).raw(QUOTE).take());
     }
     Phrase[] beforeMeasure = new Phrase[heading.measures().size()];
     for (int i = 0; i < beforeMeasure.length; i++) {
       json.raw(i == 0 ? "},\"measures\":{" : "},").string(heading.measures().get(i));
       beforeMeasure[i] = new Phrase(json.raw(":{\"estimate\":").take());
+    }
+    afterFields = beforeMeasure.length == 0 ? new Phrase(new byte[0]) : beforeMeasure[0];
+    if (beforeMeasure.length > 0) {
+      beforeMeasure[0] = new Phrase(new byte[0]);
     }
     byte[] pending = json.take();
     knownValues = new Known[fields.length][1 << KNOWN_BITS];
@@ -93,6 +105,7 @@ public final class RowJson {
         block.asCut().map(rows -> new Values(rows, beforeMeasure, pending, afterBoth)).orElse(null);
     int ofOneObject =
         Stream.of(beforeField, beforeMeasure).flatMap(Stream::of).mapToInt(Phrase::length).sum()
+            + afterFields.length()
             + Stream.of(fields).mapToInt(field -> LONGEST_MEMBER + field.scale()).sum()
             + LONGEST_MEMBER * BlockEncoder.PARTS_OF_BOUND.size() * beforeMeasure.length
             + Stream.of(published.ends, asCut == null ? published.ends : asCut.ends)
@@ -107,19 +120,30 @@ public final class RowJson {
   private final class Values {
     final ResultRows columns;
     final BitSet uncertain;
-    final MeasureJson[] measures;
+    final MeasureJson[] pieces;
 
     /** What follows the last measure: by a row's flags, and then again if it is uncertain. */
     final Phrase[] ends;
 
-    /** Most rows end in a few small counts, which are one passage with all that follows them. */
-    final Known[] tails = new Known[1 << KNOWN_BITS];
+    /** By piece, the last row's text from there on. Most rows end as the one before them. */
+    final Passage[] rests;
+
+    /** By piece, where it begins in the row in hand. */
+    final long[] starts;
+
+    int lastRow;
+    int lastEnd = -1;
 
     Values(ResultBlock.Rows rows, Phrase[] beforeMeasure, byte[] beforeEnd, byte[] afterEnd) {
       columns = rows.columns();
       uncertain = rows.uncertain();
-      measures = new MeasureJson[beforeMeasure.length];
-      Arrays.setAll(measures, m -> new MeasureJson(beforeMeasure[m], columns.columns(m), json));
+      pieces =
+          IntStream.range(0, beforeMeasure.length)
+              .mapToObj(m -> MeasureJson.of(beforeMeasure[m], columns.columns(m), json))
+              .flatMap(List::stream)
+              .toArray(MeasureJson[]::new);
+      rests = Stream.generate(Passage::new).limit(pieces.length).toArray(Passage[]::new);
+      starts = new long[pieces.length];
       List<Phrase> all = new ArrayList<>();
       for (ResultRows.Flags flags : columns.distinctFlags()) {
         for (String doubt : List.of("", ",\"uncertain\":true")) {
@@ -134,28 +158,26 @@ public final class RowJson {
     /** Gives the phrase with which it ended. */
     Phrase write(int row, RowText text) {
       int end = 2 * columns.flagCode(row) + (uncertain.get(row) ? 1 : 0);
-      int tailFrom = measures.length;
-      long counts = 0;
-      while (tailFrom > 0 && counts >>> (Long.SIZE - Byte.SIZE) == 0) {
-        int count = measures[tailFrom - 1].smallCount(row);
-        if (count < 0) {
+      int sameFrom = pieces.length;
+      while (end == lastEnd && sameFrom > 0 && pieces[sameFrom - 1].isSame(row, lastRow)) {
+        sameFrom--;
+      }
+      int written = 0;
+      for (; ; written++) {
+        if (written == pieces.length) {
+          text.put(ends[end]);
+          break;
+        } else if (written >= sameFrom && text.repeat(rests[written])) {
           break;
         }
-        counts = counts << Byte.SIZE | (count + 1);
-        tailFrom--;
+        starts[written] = text.position();
+        pieces[written].write(row, text);
       }
-      for (int measure = 0; measure < tailFrom; measure++) {
-        measures[measure].write(row, text);
+      for (int piece = 0; piece < written; piece++) {
+        text.remember(rests[piece], starts[piece]);
       }
-      Known tail = find(tails, counts, end);
-      if (!text.repeat(tail)) {
-        long start = text.position();
-        for (int measure = tailFrom; measure < measures.length; measure++) {
-          measures[measure].write(row, text);
-        }
-        text.put(ends[end]);
-        text.remember(tail, start);
-      }
+      lastRow = row;
+      lastEnd = end;
       return ends[end];
     }
   }
@@ -229,6 +251,9 @@ public final class RowJson {
     for (int field = 0, start = groups.start(row); field < fields.length; field++) {
       start = writeField(field, groups.buffer(), start, text) + 1;
     }
+    if (fields.length == 0) {
+      text.put(afterFields);
+    }
     return values.write(row, text);
   }
 
@@ -254,14 +279,22 @@ public final class RowJson {
   }
 
   private void writeMember(int field, byte[] names, int start, int end, RowText text) {
-    text.put(beforeField[field]);
     boolean isNull = names[end] == GroupNames.NULL;
     if (!isNull && fields[field].isText() && GroupValues.needsNoEscape(names, start, end)) {
-      text.put(QUOTE);
+      text.put(beforeText[field]);
       text.put(names, start, end - start);
       text.put(QUOTE);
-      return;
+    } else {
+      writeOther(field, names, start, end, text);
     }
+    if (field == fields.length - 1) {
+      text.put(afterFields);
+    }
+  }
+
+  private void writeOther(int field, byte[] names, int start, int end, RowText text) {
+    boolean isNull = names[end] == GroupNames.NULL;
+    text.put(beforeField[field]);
     json.clear();
     if (!isNull && isSpelledAsHeld(fields[field].type())) {
       json.raw(names, start, end - start);

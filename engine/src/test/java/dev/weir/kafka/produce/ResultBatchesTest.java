@@ -79,6 +79,17 @@ class ResultBatchesTest {
   }
 
   @Test
+  void extrapolatedMeasuresThatRepeatTheRowBeforeTakeNextToNoBytes() {
+    IntFunction<Bound> bound = n -> new Bound((n >> 7) + 0.1, 0.05, (n >> 7) + 1.0 / 3, 0.5, 4e15);
+    var layout = new ResultLayout(true, "lz4");
+
+    long ofOne = ResultSender.discard(List.of(part(block(20_000, 1, bound))), layout);
+    long ofFour = ResultSender.discard(List.of(part(block(20_000, 4, bound))), layout);
+
+    assertThat(ofFour - ofOne).isLessThan(20_000 * 10);
+  }
+
+  @Test
   void coveredRowsAreLeftOutOfABatchThatAStockProducerHasPackedAgain() {
     ResultPart part = part(block(12_000, 4, Bound::exact));
     SimpleRecord[] copies =
@@ -253,7 +264,7 @@ class ResultBatchesTest {
     return new ResultBlock.Heading("q", 0, 1, false, 0, 0.95, false, fields, names);
   }
 
-  /** Names and numbers of many lengths, of which some repeat. */
+  /** Names and numbers of many lengths, of which some repeat, as do the ends of rows. */
   private static ResultBlock oddBlock(Random random) {
     List<Field> fields =
         List.of(Field.text("a"), Field.integer("n", -99, 99), Field.text("b"))
@@ -263,10 +274,17 @@ class ResultBatchesTest {
     BitSet uncertain = new BitSet();
     for (int size = random.nextInt(1 << random.nextInt(11)); rows.size() < size; ) {
       uncertain.set(rows.size(), random.nextInt(5) == 0);
+      int changed = rows.isEmpty() ? measures : random.nextInt(measures + 1);
       rows.add(
           new Result.Row(
               fields.stream().map(field -> oddValue(field, random)).toList(),
-              IntStream.range(0, measures).mapToObj(any -> oddBound(random)).toList(),
+              IntStream.range(0, measures)
+                  .mapToObj(
+                      m ->
+                          m < changed
+                              ? oddBound(random)
+                              : rows.get(rows.size() - 1).measures().get(m))
+                  .toList(),
               random.nextBoolean() ? Result.Basis.EXACT : Result.Basis.SAMPLED,
               random.nextInt(9) == 0 ? Set.of(Result.Reason.ACCURACY) : Set.of()));
     }
@@ -292,6 +310,7 @@ class ResultBatchesTest {
     return switch (random.nextInt(8)) {
       case 0 -> Bound.UNDEFINED;
       case 1 -> new Bound(real, -real / 3, Double.POSITIVE_INFINITY, real * 1e-9, 77);
+      case 3 -> new Bound(real, real, real + random.nextInt(2), random.nextInt(2), 77);
       case 2 -> Bound.exact(real);
       default -> Bound.exact(random.nextInt(1 << random.nextInt(12)));
     };

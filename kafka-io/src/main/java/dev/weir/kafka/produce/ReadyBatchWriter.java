@@ -103,7 +103,10 @@ public final class ReadyBatchWriter {
     this.compression = compression;
     isLz4 = compression.type() == CompressionType.LZ4;
     this.largestBatchBytes = largestBatchBytes;
-    mostBlockOfRowsBytes = Math.min(RowText.MOST_BLOCK_BYTES, largestBatchBytes / 2);
+    mostBlockOfRowsBytes =
+        largestBatchBytes < 4 * RowText.MOST_BLOCK_BYTES
+            ? Math.min(RowText.FURTHEST_MATCH, largestBatchBytes / 2)
+            : RowText.MOST_BLOCK_BYTES;
     this.onEveryRecord = onEveryRecord;
     this.receiver = receiver;
   }
@@ -229,7 +232,7 @@ public final class ReadyBatchWriter {
   private void beginBlockOfRows() {
     compress();
     makeRoomInBatch(mostBlockOfRowsBytes);
-    rows.beginBlock();
+    rows.beginBlock(mostBlockOfRowsBytes);
     hasBlockOfRows = true;
   }
 

@@ -17,8 +17,11 @@ import java.util.Arrays;
  * instance, and the passages that are used with it.
  */
 public final class RowText {
-  /** A match reaches back no further, so all of a block is within reach. */
-  static final int MOST_BLOCK_BYTES = 0xFFFF;
+  /** Each block must spell out all that it repeats, which was 5 bytes a row in one of 64 KiB. */
+  static final int MOST_BLOCK_BYTES = 256 << 10;
+
+  /** A match reaches back no further. */
+  static final int FURTHEST_MATCH = 0xFFFF;
 
   private static final int SHORTEST_MATCH = 4;
 
@@ -87,9 +90,9 @@ public final class RowText {
     return this;
   }
 
-  /** Forgets its text, and begins an LZ4 block. */
-  void beginBlock() {
-    reserve(MOST_BLOCK_BYTES + MOST_BLOCK_BYTES / 64);
+  /** Forgets its text, and begins an LZ4 block for so many bytes of it. */
+  void beginBlock(int mostBytes) {
+    reserve(mostBytes + mostBytes / 64);
     tokenAt = 0;
     size = 1;
     reach = position;
@@ -146,9 +149,10 @@ public final class RowText {
   /** If it gives false, the caller must write the passage out. */
   public boolean repeat(Passage passage) {
     long start = passage.start;
-    if (start < reach) {
+    if (start < reach || position - start > FURTHEST_MATCH) {
       return false;
     }
+    passage.start = position;
     int length = passage.length;
     int literals = size - tokenAt - 1;
     if (literals >= LONG_LENGTH) {
