@@ -25,6 +25,7 @@ final class ClusterRoom {
   private static final long STARVING_LASTS_MS = 15_000;
 
   private final HelpSchedule times;
+  private boolean hasTime;
   private boolean hasRoom;
   private long brokerSlowMs;
   private long starvedMs;
@@ -39,15 +40,21 @@ final class ClusterRoom {
     brokerSlowMs = all.starved() > few ? nowMs : all.starved() == few ? brokerSlowMs : 0;
     starvedMs = all.starved() > 0 ? nowMs : starvedMs;
     long window = times.schedule().windowOf(nowMs);
-    double usable = (hasRoom ? NO_ROOM_ABOVE : ROOM_BELOW) * all.eventsPerMs();
+    double usable = (hasTime ? NO_ROOM_ABOVE : ROOM_BELOW) * all.eventsPerMs();
     double left =
         all.backlog() + all.arrivingPerMs() * (double) (times.schedule().endMs(window) - nowMs);
-    hasRoom =
-        all.cpus() > (workloads.size() > 1 ? 0 : 1)
+    hasTime =
+        all.cpus() > 0
             && Math.abs(nowMs - brokerSlowMs) > SLOW_BROKER_MS
             && all.arrivingPerMs() <= usable
             && left <= usable * (double) (times.dueMs(window) - nowMs);
+    hasRoom = hasTime && (workloads.size() > 1 || all.cpus() > 1);
     return hasRoom;
+  }
+
+  /** Whether a rescue may begin before the close. A lone thread cannot lend, but may have time. */
+  boolean hasTime() {
+    return hasTime;
   }
 
   /**

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class HeldTasks {
 
-  /** So many reports offer a gap before it is taken back. */
+  /** It offers a gap in so many rounds before it takes it back. */
   private static final int MOST_OFFERS = 7;
 
   private final String node;
@@ -35,14 +35,27 @@ public final class HeldTasks {
   private HelpOrders orders = HelpOrders.NONE;
   private boolean clusterHasRoom;
   private boolean isBusy;
+  private boolean hasNews;
+  private long reportedRound;
 
   public HeldTasks(String node, HelpSchedule times) {
     this.node = node;
     this.times = times;
   }
 
+  /** Notes that a reader's checkpoints have moved. */
+  public void checkpointsSaved() {
+    hasNews = true;
+  }
+
+  /** Whether anything has been saved since the last report. */
+  public boolean hasNews() {
+    return hasNews;
+  }
+
   /** Takes what a reader has done, once its partials are saved. */
   public void saved(List<HelpTask> lent, List<HelpTask.Progress> progress) {
+    hasNews |= !lent.isEmpty() || !progress.isEmpty();
     lent.forEach(task -> offered.put(task, 0));
     for (HelpTask.Progress each : progress) {
       held.computeIfPresent(each.task().id(), (id, before) -> before.orFurther(each));
@@ -75,11 +88,14 @@ public final class HeldTasks {
   }
 
   /** Its part of the node's next report. Afterwards {@link #tasks} may have changed. */
-  public ReaderStatus.Work report(ReaderLoad workload, long settledBeforeMs) {
+  public ReaderStatus.Work report(ReaderLoad workload, long settledBeforeMs, long nowMs) {
     isBusy = workload.isBusy();
+    hasNews = false;
+    int rounds = nowMs / times.roundMs() == reportedRound ? 0 : 1;
+    reportedRound = nowMs / times.roundMs();
     offered.keySet().removeIf(task -> task.windowMs() < settledBeforeMs);
     held.keySet().removeIf(id -> id.windowMs() < settledBeforeMs);
-    offered.replaceAll((task, offers) -> offers + 1);
+    offered.replaceAll((task, offers) -> offers + rounds);
     offered.forEach(
         (task, offers) -> {
           if (offers > MOST_OFFERS) {
@@ -130,14 +146,20 @@ public final class HeldTasks {
   public Checkpoint takeOver(int partition, Checkpoint committed, long nowMs) {
     long windowMs = committed.windowMs();
     long endMs = times.schedule().endMs(windowMs);
+    Gap tail = committed.gapTo(partition, Gap.END);
     Optional<HelpTask> rest =
         rescues()
             .filter(task -> task.gap().partition() == partition && task.windowMs() == windowMs)
-            .filter(task -> task.gap().from() >= committed.offset())
-            .map(task -> new HelpTask(task.gap(), task.attempt() + 1, false, task.offsets()))
+            .map(
+                task ->
+                    new HelpTask(
+                        task.gap().from() >= committed.offset() ? task.gap() : tail,
+                        task.attempt() + 1,
+                        false,
+                        task.offsets()))
             .findFirst();
     if (rest.isEmpty() && isBusy && times.earlyRescueFromMs(windowMs) <= nowMs && nowMs < endMs) {
-      rest = Optional.of(new HelpTask(committed.gapTo(partition, Gap.END), 1, false, 0));
+      rest = Optional.of(new HelpTask(tail, 1, false, 0));
     }
     if (rest.isEmpty() || committed.owedFromMs() < windowMs) {
       return committed;

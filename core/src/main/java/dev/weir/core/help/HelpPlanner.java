@@ -51,7 +51,7 @@ public final class HelpPlanner {
   private static final int MOST_ATTEMPTS = 3;
 
   /** A checkpoint is about this old by the time that it is heard of. */
-  private static final long CHECKPOINT_AGE_MS = 300;
+  private static final long CHECKPOINT_AGE_MS = 150;
 
   /** A second reading may take this share of the time that readers seem to have left over. */
   private static final double SPARE_SHARE = 0.6;
@@ -161,7 +161,7 @@ public final class HelpPlanner {
     if (chooser.hasHelpers()) {
       waiting.forEach(task -> handOut(task, book.underWayFrom(task.gap(), Long.MAX_VALUE)));
       waiting.clear();
-      rescue(times.window(nowMs), hasRoom);
+      rescue(times.window(nowMs));
       if (startsRound) {
         mend();
       }
@@ -226,10 +226,10 @@ public final class HelpPlanner {
   }
 
   /** Hands out the rest of a window in each partition that has no owner. */
-  private void rescue(long windowMs, boolean hasRoom) {
+  private void rescue(long windowMs) {
     if (windowMs < settledBeforeMs
         || roster.hasJustResumed()
-        || !(hasRoom || nowMs >= times.rescueFromMs(windowMs))) {
+        || !(room.hasTime() || nowMs >= times.rescueFromMs(windowMs))) {
       return;
     }
     int count = Math.max(partitions, roster.partitions());
@@ -366,12 +366,21 @@ public final class HelpPlanner {
     return new HelpTask(gap, book.nextAttempt(gap), true, guessSize(gap)).forPart(gap);
   }
 
+  /**
+   * Counts from the gap's start to the last checkpoint that is known, and from then by the rate.
+   */
   private long guessSize(Gap gap) {
+    double perMs = roster.arrivingPerMs(gap.partition());
     long endMs = times.schedule().endMs(gap.windowMs());
-    long heardMs = roster.furthest(gap.partition()).map(Claim::movedMs).orElse(nowMs);
-    long fromMs = Math.max(gap.windowMs(), Math.min(heardMs, endMs) - CHECKPOINT_AGE_MS);
-    long arrivedInMs = endMs - (gap.opens() ? gap.windowMs() : fromMs);
-    return 1 + (long) (roster.arrivingPerMs(gap.partition()) * (double) arrivedInMs);
+    double offsets = perMs * (double) (endMs - gap.windowMs());
+    Optional<Claim> known = roster.furthestLocated(gap.partition());
+    if (!gap.opens() && known.isPresent()) {
+      Checkpoint at = known.get().at();
+      long readMs = Math.max(at.windowMs(), known.get().movedMs() - CHECKPOINT_AGE_MS);
+      long leftMs = at.windowMs() > gap.windowMs() ? 0 : Math.max(0, endMs - readMs);
+      offsets = (double) (at.offset() - gap.from()) + perMs * (double) leftMs;
+    }
+    return 1 + (long) Math.max(offsets, perMs * CHECKPOINT_AGE_MS);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.weir.core.help;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,13 @@ final class ReaderRoster {
   Optional<Claim> furthest(int partition) {
     return claimsOf(partition).stream()
         .reduce((one, other) -> one.at().orFurther(other.at()).equals(one.at()) ? one : other);
+  }
+
+  /** The same among those that name an offset. */
+  Optional<Claim> furthestLocated(int partition) {
+    return claimsOf(partition).stream()
+        .filter(claim -> claim.at().offset() != Checkpoint.UNLOCATED)
+        .max(Comparator.comparingLong(claim -> claim.at().offset()));
   }
 
   private Collection<Claim> claimsOf(int partition) {

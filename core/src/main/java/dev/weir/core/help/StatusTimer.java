@@ -4,8 +4,9 @@ import dev.weir.core.job.HelpSchedule;
 
 /**
  * Says when a node reports its {@link ReaderStatus}: in every round while a window may need a
- * rescue or the node is {@linkplain HeldTasks#reportsEveryRound busy}, and otherwise once a second,
- * so that a rescuer has little to read again. One thread owns an instance.
+ * rescue or the node is {@linkplain HeldTasks#reportsEveryRound busy}, and otherwise once a second.
+ * It also reports as soon as a partial is saved, so that a rescue adjoins the last one. One thread
+ * owns an instance.
  */
 public final class StatusTimer {
 
@@ -13,6 +14,8 @@ public final class StatusTimer {
 
   /** Readers save their partials just after each whole second. */
   private static final long PHASE_MS = 300;
+
+  private static final int MOST_IN_A_ROUND = 5;
 
   private final HelpSchedule times;
   private long reportedMs;
@@ -26,9 +29,13 @@ public final class StatusTimer {
    * When the next report is due.
    *
    * @param settledBeforeMs every shard has published the windows that start before this
+   * @param hasNews as {@link HeldTasks#hasNews}
    */
-  public long nextMs(long nowMs, long settledBeforeMs, boolean everyRound) {
+  public long nextMs(long nowMs, long settledBeforeMs, boolean everyRound, boolean hasNews) {
     long lastMs = Math.min(reportedMs, nowMs);
+    if (hasNews) {
+      return lastMs + Math.max(1, times.roundMs() / MOST_IN_A_ROUND);
+    }
     long window = Math.max(times.window(nowMs), settledBeforeMs);
     long nextRoundMs = lastMs - lastMs % times.roundMs() + times.roundMs();
     long nextPeriodMs = lastMs - Math.floorMod(lastMs - PHASE_MS, PERIOD_MS) + PERIOD_MS;

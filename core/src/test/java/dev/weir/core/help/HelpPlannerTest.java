@@ -228,6 +228,20 @@ class HelpPlannerTest {
   }
 
   @Test
+  void aTailsSizeIsCountedFromWhereItBegins() {
+    var work = new ReaderStatus.Work(new ReaderLoad(1, 1000, 1, 0, 0), true, List.of(), List.of());
+    var finished = new Checkpoint(window(1), 2070, true, window(1));
+    var status = new ReaderStatus("a", 1, Map.of(0, finished), work, "");
+    rounds(100, 400, status);
+
+    planner.hear(
+        new ShardGaps(0, CLOSE_MS + 400, List.of(READING.gapTo(0, Gap.END))), CLOSE_MS + 400);
+    rounds(400, 500, status);
+
+    assertThat(last().tasksOf("a")).extracting(HelpTask::offsets).containsExactly(2001L);
+  }
+
+  @Test
   void aGapThatNoHelpFillsIsAskedForThreeTimes() {
     List<HelpTask.Progress> done = new ArrayList<>();
     for (long ms = 2000; ms < 6000; ms += 100) {

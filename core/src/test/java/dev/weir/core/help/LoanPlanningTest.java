@@ -123,7 +123,7 @@ class LoanPlanningTest {
   }
 
   @Test
-  void aDeadReadersSuccessorLeavesTheWindowToItsRescuerThoughItsCommitIsOld() {
+  void aDeadReadersSuccessorLeavesTheWindowToItsRescuerWhereverItsCommitIs() {
     start(500, 500, 100);
     nodes.remove("0");
     rounds(12);
@@ -131,7 +131,7 @@ class LoanPlanningTest {
     Checkpoint older = new Checkpoint(window(0), 10, false, window(0));
     Checkpoint newer = new Checkpoint(window(0), 90, false, window(0));
 
-    assertThat(successor.takeOver(0, newer, nowMs)).isEqualTo(newer);
+    assertThat(successor.takeOver(0, newer, nowMs)).isEqualTo(Checkpoint.startOf(window(1)));
     assertThat(successor.takeOver(2, older, nowMs)).isEqualTo(older);
     assertThat(successor.takeOver(0, older, nowMs)).isEqualTo(Checkpoint.startOf(window(1)));
 
@@ -319,6 +319,17 @@ class LoanPlanningTest {
     assertThat(plan.orders()).isEmpty();
   }
 
+  @Test
+  void aLoneSurvivorWithTimeRescuesBeforeTheCloseThoughItCannotLend() {
+    start(350, 350);
+    nodes.remove("1");
+
+    rounds(13);
+
+    assertThat(plan.hasRoom()).isFalse();
+    assertThat(plan.tasksOf("0")).extracting(task -> task.gap().partition()).containsExactly(1);
+  }
+
   private void start(int... arrivingPerMs) {
     for (int i = 0; i < arrivingPerMs.length; i++) {
       nodes.put("" + i, new HeldTasks("" + i, TIMES));
@@ -336,7 +347,7 @@ class LoanPlanningTest {
     for (int i = 0; i < count; i++, nowMs += TIMES.roundMs()) {
       nodes.forEach(
           (name, node) -> {
-            var loans = node.report(workloads.get(name), 0);
+            var loans = node.report(workloads.get(name), 0, nowMs);
             var report =
                 new ReaderStatus(
                     name,

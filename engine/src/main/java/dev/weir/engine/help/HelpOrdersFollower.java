@@ -12,7 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class HelpOrdersFollower implements AutoCloseable {
   private final Consumer<HelpOrders> onOrders;
   private final TopicFollower.Following following;
-  private HelpOrders followed = HelpOrders.NONE;
+  private volatile HelpOrders followed = HelpOrders.NONE;
 
   public HelpOrdersFollower(NodeContext context, Consumer<HelpOrders> onOrders) {
     this.onOrders = onOrders;
@@ -22,6 +22,11 @@ public final class HelpOrdersFollower implements AutoCloseable {
             new TopicPartition(context.topics().rescue(), TopicNames.RESCUE_PLANS),
             FollowFrom.END,
             record -> HelpOrders.parse(record.value()).ifPresent(this::follow));
+  }
+
+  /** The last that it has handed on. For any thread. */
+  public HelpOrders followed() {
+    return followed;
   }
 
   private void follow(HelpOrders orders) {

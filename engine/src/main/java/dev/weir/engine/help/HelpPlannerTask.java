@@ -3,6 +3,7 @@ package dev.weir.engine.help;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.help.HelpPlanner;
+import dev.weir.core.help.OrderSender;
 import dev.weir.core.help.ReaderStatus;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.slice.ShardGaps;
@@ -20,10 +21,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs a {@link HelpPlanner} on Kafka, in the two nodes that merge shard 0. If both die, no rescue
- * could make the window whole and on time anyway.
- */
+/** Runs a {@link HelpPlanner} on Kafka, in the few nodes that {@linkplain OrderSender plan}. */
 public final class HelpPlannerTask implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(HelpPlannerTask.class);
@@ -33,23 +31,30 @@ public final class HelpPlannerTask implements WorkerThread.Task {
   private final NodeContext context;
   private final MergerReplicas replicas;
   private final Supplier<LatestSamplePlans> plans;
+  private final Supplier<HelpOrders> followed;
   private final HelpSchedule times;
+  private final OrderSender sender;
   private final PartitionCountWatcher partitionCount;
   private Inbox reports;
   private HelpPlanner planner;
 
   public HelpPlannerTask(
-      NodeContext context, MergerReplicas replicas, Supplier<LatestSamplePlans> plans) {
+      NodeContext context,
+      MergerReplicas replicas,
+      Supplier<LatestSamplePlans> plans,
+      Supplier<HelpOrders> followed) {
     this.context = context;
     this.replicas = replicas;
     this.plans = plans;
+    this.followed = followed;
     times = new HelpSchedule(context.compiled().job());
+    sender = new OrderSender(times);
     partitionCount = new PartitionCountWatcher(context);
   }
 
   @Override
   public void step() {
-    if (!replicas.shards().contains(0)) {
+    if (!OrderSender.plans(replicas.shards())) {
       finish();
       WorkerThread.rest(IDLE_MS);
       return;
@@ -69,7 +74,6 @@ public final class HelpPlannerTask implements WorkerThread.Task {
     planner = new HelpPlanner(times);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The other planner sends the same.
   private void watch() {
     var taken = reports.take(IDLE_MS);
     long nowMs = context.clock().nowMs();
@@ -78,7 +82,6 @@ public final class HelpPlannerTask implements WorkerThread.Task {
     if (nowMs >= times.schedule().endMs(Math.max(times.window(nowMs), owedFromMs))) {
       var unused = partitionCount.isCurrent(nowMs);
     }
-    HelpOrders latest = null;
     for (var record : taken) {
       if (context.isForeign(record)) {
         continue;
@@ -88,18 +91,18 @@ public final class HelpPlannerTask implements WorkerThread.Task {
         ShardGaps.parse(record.value()).ifPresent(gaps -> planner.hear(gaps, record.timestamp()));
         continue;
       }
-      latest =
-          ReaderStatus.parse(record.value())
-              .flatMap(status -> planner.hear(status, record.timestamp()))
-              .orElse(latest);
+      ReaderStatus.parse(record.value())
+          .flatMap(status -> planner.hear(status, record.timestamp()))
+          .ifPresent(sender::made);
     }
-    if (latest != null && latest.isFresh(nowMs)) {
-      LOG.debug("{}", latest);
-      String topic = context.topics().rescue();
-      context
-          .producer()
-          .send(context.record(topic, TopicNames.RESCUE_PLANS, null, latest.toBytes()));
-    }
+    sender.due(replicas.shards(), followed.get(), nowMs).ifPresent(this::send);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Another planner sends the same.
+  private void send(HelpOrders orders) {
+    LOG.debug("{}", orders);
+    String topic = context.topics().rescue();
+    context.producer().send(context.record(topic, TopicNames.RESCUE_PLANS, null, orders.toBytes()));
   }
 
   @Override

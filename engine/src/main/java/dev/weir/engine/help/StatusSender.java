@@ -48,7 +48,11 @@ public final class StatusSender implements WorkerThread.Task {
     readerThreads.onNews(() -> LockSupport.unpark(thread));
     long nowMs = context.clock().nowMs();
     long nextMs =
-        reporter.nextMs(nowMs, plans.get().settledBeforeMs(), readerThreads.reportsEveryRound());
+        reporter.nextMs(
+            nowMs,
+            plans.get().settledBeforeMs(),
+            readerThreads.reportsEveryRound(),
+            readerThreads.hasNews() && isAvailable.getAsBoolean());
     if (nowMs < nextMs) {
       WorkerThread.rest(nextMs - nowMs);
       return;

@@ -100,11 +100,12 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
   }
 
   private void startRescue(GroupMembership.Offer offer) {
-    closers.push(
-        context.start("rescue-planner", new HelpPlannerTask(context, replicas, plans))::close);
     Consumer<HelpOrders> toMergers = orders -> replicas.expectRivals(orders.contested());
     Consumer<HelpOrders> toReaders = offer.reads() ? readerThreads::follow : orders -> {};
-    closers.push(new HelpOrdersFollower(context, toReaders.andThen(toMergers))::close);
+    var follower = new HelpOrdersFollower(context, toReaders.andThen(toMergers));
+    closers.push(follower::close);
+    var planner = new HelpPlannerTask(context, replicas, plans, follower::followed);
+    closers.push(context.start("rescue-planner", planner)::close);
     if (offer.reads()) {
       var progress =
           new StatusSender(context, offer.zone(), readerThreads, plans, this::isAvailable);

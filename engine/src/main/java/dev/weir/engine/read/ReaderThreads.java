@@ -156,7 +156,7 @@ public final class ReaderThreads implements AutoCloseable {
     stalls.answered(answers);
     long nowMs = context.clock().nowMs();
     ReaderStatus.Work work =
-        held.report(ReaderLoad.total(workloads()), shared.plans().get().settledBeforeMs());
+        held.report(ReaderLoad.total(workloads()), shared.plans().get().settledBeforeMs(), nowMs);
     divideHelp();
     var all = new ReaderStatus(context.node(), rescueCpus(), saved(), work, "");
     return stalls.withoutStalled(all, marks, nowMs);
@@ -167,7 +167,12 @@ public final class ReaderThreads implements AutoCloseable {
     return workloads().stream().anyMatch(held::reportsEveryRound);
   }
 
-  /** Has something run whenever {@link #reportsEveryRound} may have become true. */
+  /** See {@link HeldTasks#hasNews}. */
+  public synchronized boolean hasNews() {
+    return held.hasNews();
+  }
+
+  /** Has something run whenever that or {@link #reportsEveryRound} may have become true. */
   public void onNews(Runnable listener) {
     onNews = listener;
   }
@@ -329,8 +334,10 @@ public final class ReaderThreads implements AutoCloseable {
         (partition, checkpoint) -> {
           if (saved.replace(partition, checkpoint) != null) {
             checkpoints.put(partition, checkpoint);
+            held.checkpointsSaved();
           }
         });
+    onNews.run();
   }
 
   /** Where successors are to start, in the partitions handed over since the last call. */

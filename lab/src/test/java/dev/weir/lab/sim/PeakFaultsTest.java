@@ -3,7 +3,6 @@ package dev.weir.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six readers are 60% busy, unless a test says otherwise. Time is virtual. */
 class PeakFaultsTest {
@@ -39,13 +38,15 @@ class PeakFaultsTest {
     assertThat(assertAllRead("--faults stall --moments=-100")).containsPattern(" 2[0-3]\\d\\d ms");
   }
 
-  /** A calm reader freezes between saving a checkpoint and reporting it, after another fault. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: two faults of readers can leave input unread (HELP-1)",
-      withExceptions = AssertionError.class)
-  void twoFaultsCostNothingWhileReadersHaveTime() {
+  void aReaderThatFreezesJustAfterSavingAPartialIsRescuedFromThere() {
     assertAllRead("--runs 1 --seed 113");
+    assertAllRead("--runs 1 --seed 172");
+  }
+
+  @Test
+  void aShardStaysWholeIfAReaderDiesWithBothReplicasOfTheFirst() {
+    assertThat(StudyRun.of("peak --runs 1 --seed 258").exit()).isZero();
   }
 
   private static String assertAllRead(String options) {

@@ -3,6 +3,7 @@ package dev.weir.lab.sim.cluster;
 import dev.weir.core.help.HeldTasks;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.help.HelpPlanner;
+import dev.weir.core.help.OrderSender;
 import dev.weir.core.help.ReaderStatus;
 import dev.weir.core.help.StallWatch;
 import dev.weir.core.help.StatusTimer;
@@ -10,6 +11,7 @@ import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Reader;
 import dev.weir.core.read.ReaderLoad;
 import java.util.List;
+import java.util.Set;
 
 /** A node's part in helping: it reports its status, follows orders, and may give them. */
 final class SimulatedHelper {
@@ -21,6 +23,7 @@ final class SimulatedHelper {
   private final StatusTimer reporter;
   private final StallWatch stalls;
   private final HeldTasks held;
+  private final OrderSender sender;
   private HelpPlanner planner;
   private int reportsRead;
   private int ordersRead;
@@ -32,6 +35,7 @@ final class SimulatedHelper {
     topic = cluster.rescueTopic();
     times = new HelpSchedule(cluster.blueprint().job());
     reporter = new StatusTimer(times);
+    sender = new OrderSender(times);
     stalls = new StallWatch(times);
     held = new HeldTasks(node.name(), times);
     ordersRead = topic.orders().size();
@@ -42,7 +46,7 @@ final class SimulatedHelper {
   }
 
   /** Does a step's reading and writing. */
-  void step(long nowMs, boolean plans) {
+  void step(long nowMs, Set<Integer> shards) {
     if (node.machine().reads()) {
       report(nowMs);
     }
@@ -50,24 +54,25 @@ final class SimulatedHelper {
     if (!topic.isUp(nowMs)) {
       return;
     }
-    if (!plans) {
+    if (!OrderSender.plans(shards)) {
       planner = null;
     } else if (node.hears()) {
-      plan(nowMs);
+      plan(shards, nowMs);
     }
   }
 
   private void report(long nowMs) {
     ReaderLoad workload = node.readerThread().workload();
     boolean everyRound = held.reportsEveryRound(workload);
-    if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs(), everyRound)) {
+    if (nowMs
+        >= reporter.nextMs(nowMs, node.plans().settledBeforeMs(), everyRound, held.hasNews())) {
       reporter.reported(nowMs);
       var all =
           new ReaderStatus(
               node.name(),
               node.machine().cores(),
               node.readerThread().saved(),
-              held.report(workload, node.plans().settledBeforeMs()),
+              held.report(workload, node.plans().settledBeforeMs(), nowMs),
               "");
       tellReader(nowMs);
       var marks = StallWatch.marksOf(node.readerThread().reader(), nowMs);
@@ -102,7 +107,7 @@ final class SimulatedHelper {
         .help(new Reader.Help(held.tasks(), held.rescued(), held.clusterHasRoom()), nowMs);
   }
 
-  private void plan(long nowMs) {
+  private void plan(Set<Integer> shards, long nowMs) {
     List<RescueTopic.Report> reports = topic.reports();
     if (planner == null) {
       planner = new HelpPlanner(times);
@@ -116,8 +121,9 @@ final class SimulatedHelper {
     planner.settledBefore(node.plans().settledBeforeMs());
     reports.subList(reportsRead, reports.size()).stream()
         .flatMap(report -> report.tell().apply(planner).stream())
-        .reduce((earlier, later) -> later)
-        .filter(orders -> orders.isFresh(nowMs))
+        .forEach(sender::made);
+    sender
+        .due(shards, followed, nowMs)
         .ifPresent(orders -> write(orders.toBytes(), () -> topic.append(orders)));
     reportsRead = reports.size();
   }

@@ -114,7 +114,7 @@ final class SimulatedNode {
     producer.deliver(nowMs);
     controlProducer.deliver(nowMs);
     readerThread.send(nowMs);
-    helper.step(nowMs, replicas.containsKey(0));
+    helper.step(nowMs, replicas.keySet());
     replicas.values().forEach(replica -> replica.send(nowMs));
     if (composer != null) {
       composer.send(nowMs);

@@ -216,6 +216,7 @@ final class SimulatedReaderThread {
   private void reached(int partition, Checkpoint checkpoint) {
     if (saved.replace(partition, checkpoint) != null) {
       node.membership().reached(partition, checkpoint);
+      node.helper().held().checkpointsSaved();
     }
   }
 }
