@@ -3,6 +3,7 @@ package dev.weir.core.help;
 import dev.weir.core.help.ReaderRoster.Claim;
 import dev.weir.core.help.TaskBook.Given;
 import dev.weir.core.job.HelpSchedule;
+import dev.weir.core.merge.Merger;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.ReaderLoad;
 import dev.weir.core.slice.Gap;
@@ -32,6 +33,9 @@ import java.util.TreeMap;
  * <p>If time is left over, it also has offsets read a second time: those of a partial that skipped,
  * and those that a slow reader still owes near the cutoff.
  *
+ * <p>Where windows wait for all their input, nothing is urgent. It then only mends what shards
+ * lack.
+ *
  * <p>Its orders follow from the reports and their stamps alone. So two planners that read the same
  * reports give the same orders, and either may die. No guarantee depends on them: if two readers
  * report the same offsets, mergers use each once. One thread owns an instance.
@@ -47,8 +51,11 @@ public final class HelpPlanner {
   /** A shard that lacks anything says so more often than this. */
   private static final long GAPS_LAST_MS = 2500;
 
-  /** Offsets that helpers have read this often are left missing, since more would not help. */
+  /** Offsets that helpers have lately read this often are left alone, since more would not help. */
   private static final int MOST_ATTEMPTS = 3;
+
+  /** By then only a merger that waits for all still lacks them, as when a schema is late. */
+  private static final long TRY_AGAIN_AFTER_MS = Merger.PATIENCE_MS + 5000;
 
   /** A checkpoint is about this old by the time that it is heard of. */
   private static final long CHECKPOINT_AGE_MS = 150;
@@ -62,6 +69,7 @@ public final class HelpPlanner {
   private record Reported(ShardGaps gaps, long atMs) {}
 
   private final HelpSchedule times;
+  private final boolean onlyMends;
   private final ReaderRoster roster;
   private final ClusterRoom room;
   private final TaskBook book = new TaskBook();
@@ -82,8 +90,9 @@ public final class HelpPlanner {
   private long nowMs;
   private HelperChooser<String> chooser;
 
-  public HelpPlanner(HelpSchedule times) {
+  public HelpPlanner(HelpSchedule times, boolean onlyMends) {
     this.times = times;
+    this.onlyMends = onlyMends;
     roster = new ReaderRoster(times);
     room = new ClusterRoom(times);
   }
@@ -155,7 +164,8 @@ public final class HelpPlanner {
       waiting.add(new HelpTask(left, book.nextAttempt(left), task.isContested(), task.offsets()));
     }
     Map<String, HelperChooser.Helper> helpers = helpers();
-    boolean hasRoom = room.judge(helpers.values().stream().map(h -> h.workload()).toList(), nowMs);
+    boolean hasRoom =
+        !onlyMends && room.judge(helpers.values().stream().map(h -> h.workload()).toList(), nowMs);
     book.withdraw(given -> given.isOptional && !room.allowsSecondReadings(nowMs));
     chooser = new HelperChooser<>(helpers, times, nowMs);
     if (chooser.hasHelpers()) {
@@ -227,7 +237,8 @@ public final class HelpPlanner {
 
   /** Hands out the rest of a window in each partition that has no owner. */
   private void rescue(long windowMs) {
-    if (windowMs < settledBeforeMs
+    if (onlyMends
+        || windowMs < settledBeforeMs
         || roster.hasJustResumed()
         || !(room.hasTime() || nowMs >= times.rescueFromMs(windowMs))) {
       return;
@@ -270,10 +281,14 @@ public final class HelpPlanner {
     lacking.forEach(
         (gap, readToMs) -> {
           long until = Math.min(owedFrom(gap, readToMs), book.underWayFrom(gap, readToMs));
-          if (until > gap.from() && book.vainAttempts(gap) < MOST_ATTEMPTS) {
+          if (until > gap.from() && vainAttempts(gap) < MOST_ATTEMPTS) {
             handOut(contested(gap), until);
           }
         });
+  }
+
+  private long vainAttempts(Gap gap) {
+    return book.vainAttempts(gap, nowMs - TRY_AGAIN_AFTER_MS);
   }
 
   /**
@@ -287,7 +302,7 @@ public final class HelpPlanner {
     for (Gap gap : shard.sampled()) {
       long until = book.underWayFrom(gap, shard.readToMs());
       if (gap.windowMs() == windowMs && until > gap.from()) {
-        if (book.vainAttempts(gap) >= MOST_ATTEMPTS - 1) {
+        if (vainAttempts(gap) >= MOST_ATTEMPTS - 1) {
           return;
         }
         tasks.add(contested(gap.before(until)));

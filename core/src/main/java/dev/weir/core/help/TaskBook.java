@@ -168,10 +168,10 @@ final class TaskBook {
     return from;
   }
 
-  /** How often a gap's first offset was read by a contested task, to no effect. */
-  long vainAttempts(Gap gap) {
+  /** How often a gap's first offset was read by a contested task since a time, to no effect. */
+  long vainAttempts(Gap gap, long sinceMs) {
     return read(gap).deliveries.stream()
-        .filter(each -> each.task().isContested())
+        .filter(each -> each.task().isContested() && each.atMs() > sinceMs)
         .filter(each -> each.from() <= gap.start() && gap.start() < each.to())
         .count();
   }

@@ -51,6 +51,11 @@ final class AwaitedPartials {
     return offset < readAgainTo;
   }
 
+  /** Whether partials of a window may be in the topic, and not held. */
+  boolean hasYetToRead(long windowMs, long nextOffset) {
+    return droppedFrom.containsKey(windowMs) || isReadAgain(nextOffset);
+  }
+
   boolean haveReadersPassed(long windowMs, int partitions) {
     return IntStream.range(0, partitions).allMatch(p -> passedMs.getOrDefault(p, -1L) >= windowMs);
   }

@@ -137,13 +137,16 @@ final class DisjointPartials {
         && spansOf(partition).stream().anyMatch(span -> span.doubt() == Doubt.CLOSED_EARLY);
   }
 
-  /** What its spans leave out of a partition's window, but for offsets that cannot be decoded. */
-  List<Gap> gaps(long windowMs, int partition) {
+  /**
+   * What its spans leave out of a partition's window, with or without offsets that could not be
+   * decoded.
+   */
+  List<Gap> gaps(long windowMs, int partition, boolean withUnreadable) {
     List<Gap> gaps = new ArrayList<>();
     Gap rest = Gap.fromStart(windowMs, partition, Gap.END);
     long reached = Gap.START;
     for (OffsetSpan span : spansOf(partition).stream().sorted(IN_ORDER).toList()) {
-      if (span.from() > reached && !span.opens() && !span.followsUnreadable()) {
+      if (span.from() > reached && !span.opens() && (withUnreadable || !span.followsUnreadable())) {
         gaps.add(rest.before(span.from()));
       }
       if (span.closes()) {

@@ -190,8 +190,8 @@ final class DueWindows {
   }
 
   /**
-   * Whether waiting would not make a window whole. Readers that wait for all read it again until it
-   * is published, and never get far beyond it, so one that has is of the other kind.
+   * Whether waiting would not make a window whole. Its gaps are read again until it is published.
+   * Readers that wait for all never get far beyond it, so one that has is of the other kind.
    */
   private boolean cannotBeFilled(long windowMs) {
     return windows.hasAnySourceLostInput(windowMs)

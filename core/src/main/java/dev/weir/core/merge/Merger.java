@@ -284,7 +284,9 @@ public final class Merger {
 
   /** The offsets that it lacks, and that some reader should be asked for. */
   public List<Gap> gaps(long nowMs) {
-    return settings.waitsForAll() ? List.of() : windows.gaps(nowMs);
+    return windows.gaps(nowMs, settings.waitsForAll()).stream()
+        .filter(gap -> !awaited.hasYetToRead(gap.windowMs(), nextOffset))
+        .toList();
   }
 
   /** The offsets that it has only a sample of, and that idle readers might read in full. */

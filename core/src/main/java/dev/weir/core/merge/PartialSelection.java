@@ -4,6 +4,7 @@ import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,8 +14,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The partials of one window that a result will use: as many offsets as can be had with none
@@ -37,6 +40,7 @@ public final class PartialSelection {
   private static final long MOST_SPANS_TRIED = 200_000;
 
   private final List<Partial> candidates;
+  private final Set<Partial> lastChosen;
   private final Set<Integer> lossy = new HashSet<>();
 
   /** The partitions in which spans may disagree about the window's start and end. */
@@ -49,8 +53,10 @@ public final class PartialSelection {
 
   private final DisjointPartials chosen;
 
-  private PartialSelection(List<Partial> candidates, Predicate<Partial> isUsable) {
+  private PartialSelection(
+      List<Partial> candidates, Predicate<Partial> isUsable, List<Partial> lastChosen) {
     this.candidates = candidates;
+    this.lastChosen = new HashSet<>(lastChosen);
     for (int place = 0; place < candidates.size(); place++) {
       for (OffsetSpan span : candidates.get(place).spans()) {
         if (span.lossy()) {
@@ -74,12 +80,17 @@ public final class PartialSelection {
 
   /** Chooses among one window's partials, which are in the order in which they were saved. */
   public static PartialSelection of(List<Partial> candidates) {
-    return of(candidates, any -> true);
+    return of(candidates, any -> true, List.of());
   }
 
-  /** The same among some of them. What the others say of losses still counts. */
-  static PartialSelection of(List<Partial> candidates, Predicate<Partial> isUsable) {
-    return new PartialSelection(List.copyOf(candidates), isUsable);
+  /**
+   * The same among some of them. What the others say of losses still counts.
+   *
+   * @param lastChosen an earlier choice, whose gaps helpers may since have filled
+   */
+  static PartialSelection of(
+      List<Partial> candidates, Predicate<Partial> isUsable, List<Partial> lastChosen) {
+    return new PartialSelection(List.copyOf(candidates), isUsable, lastChosen);
   }
 
   /** Whether a partial may have summed events that the log no longer holds. */
@@ -116,19 +127,22 @@ public final class PartialSelection {
       }
     }
     bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(disjoint::add));
-    // Tries the newest partials first as well. If all readers have read a window again, moving one
-    // reader at a time never finds that choice.
-    DisjointPartials newestFirst = new DisjointPartials(disrupted);
-    for (int place = usable.size() - 1; place >= 0; place--) {
-      newestFirst.add(usable.get(place));
-    }
-    DisjointPartials best = newestFirst.offsets() > disjoint.offsets() ? newestFirst : disjoint;
-    // The same holds if helpers have read in full what several readers had sampled.
-    DisjointPartials wholeFirst = new DisjointPartials(disrupted);
-    usable.stream()
-        .sorted(Comparator.comparing(each -> !each.ranges().isEmpty()))
-        .forEach(wholeFirst::add);
-    return BY_MERIT.compare(wholeFirst, best) > 0 ? wholeFirst : best;
+    // Moving one reader at a time misses a choice that needs several to be swapped at once: when
+    // helpers have read again what a dead reader sent, or in full what several had sampled.
+    List<Partial> newestFirst = new ArrayList<>(usable);
+    Collections.reverse(newestFirst);
+    DisjointPartials again = pack(List.of(newestFirst));
+    return Stream.of(
+            again.offsets() > disjoint.offsets() ? again : disjoint,
+            packFirst(usable, each -> each.ranges().isEmpty()),
+            packFirst(usable, lastChosen::contains))
+        .reduce(BinaryOperator.maxBy(BY_MERIT))
+        .orElseThrow();
+  }
+
+  private DisjointPartials packFirst(List<Partial> usable, Predicate<Partial> goesFirst) {
+    return pack(
+        List.of(usable.stream().sorted(Comparator.comparing(goesFirst.negate()::test)).toList()));
   }
 
   /**
@@ -219,10 +233,10 @@ public final class PartialSelection {
   }
 
   /** What is still to be read of a partition. Nothing is, if it has lost or withdrawn input. */
-  List<Gap> gaps(long windowMs, int partition) {
+  List<Gap> gaps(long windowMs, int partition, boolean withUnreadable) {
     return disrupted.contains(partition) || chosen.isWhole(partition)
         ? List.of()
-        : chosen.gaps(windowMs, partition);
+        : chosen.gaps(windowMs, partition, withUnreadable);
   }
 
   /** Whether any chosen partial has skipped offsets. */

@@ -52,6 +52,7 @@ final class PendingWindow {
   private boolean isRegular = true;
 
   private PartialSelection selection;
+  private List<Partial> lastChosen = List.of();
 
   /** Whether any of its edges is a cut. */
   private boolean hasCuts;
@@ -149,6 +150,7 @@ final class PendingWindow {
   }
 
   private void partialsChanged() {
+    lastChosen = selection == null ? lastChosen : selection.partials();
     selection = null;
     finishedFor = -1;
     draft = null;
@@ -235,16 +237,17 @@ final class PendingWindow {
       return Stream.empty();
     }
     PartialSelection whole =
-        PartialSelection.of(partials, each -> each.ranges().isEmpty() && !reachesPastCut(each));
+        PartialSelection.of(
+            partials, each -> each.ranges().isEmpty() && !reachesPastCut(each), List.of());
     return IntStream.range(0, partitions)
         .boxed()
-        .flatMap(partition -> whole.gaps(windowMs, partition).stream())
+        .flatMap(partition -> whole.gaps(windowMs, partition, false).stream())
         .flatMap(gap -> cover().coveredStartOf(gap).stream());
   }
 
   PartialSelection cover() {
     if (selection == null) {
-      selection = PartialSelection.of(partials, partial -> !reachesPastCut(partial));
+      selection = PartialSelection.of(partials, partial -> !reachesPastCut(partial), lastChosen);
     }
     return selection;
   }
@@ -271,13 +274,13 @@ final class PendingWindow {
   }
 
   /** What another reading could add. That is nothing once a partial has been left out. */
-  Stream<Gap> gaps(long windowMs, int partitions, boolean withTails) {
+  Stream<Gap> gaps(long windowMs, int partitions, boolean withTails, boolean withUnreadable) {
     if (hasLeftOut || (isRegular && !withTails) || isFinished(partitions)) {
       return Stream.empty();
     }
     return IntStream.range(0, partitions)
         .boxed()
-        .flatMap(partition -> cover().gaps(windowMs, partition).stream())
+        .flatMap(partition -> cover().gaps(windowMs, partition, withUnreadable).stream())
         .filter(gap -> withTails || !gap.isTail());
   }
 

@@ -162,7 +162,7 @@ final class PendingWindows {
    * What the oldest windows and the live one lack. Readers send a backlog in order, so the tails of
    * all but its oldest window are most likely just to come.
    */
-  List<Gap> gaps(long nowMs) {
+  List<Gap> gaps(long nowMs, boolean withUnreadable) {
     HelpSchedule times = new HelpSchedule(schedule);
     long liveMs = schedule.liveWindow(nowMs);
     return Stream.concat(
@@ -173,7 +173,7 @@ final class PendingWindows {
             windowMs -> {
               boolean isNext = windowMs >= liveMs || windowMs == ledger.settledBeforeMs();
               boolean withTails = isNext && nowMs >= times.tailsLackingFromMs(windowMs);
-              return byStart.get(windowMs).gaps(windowMs, partitions, withTails);
+              return byStart.get(windowMs).gaps(windowMs, partitions, withTails, withUnreadable);
             })
         .limit(MOST_GAPS)
         .toList();

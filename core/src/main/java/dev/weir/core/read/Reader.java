@@ -2,7 +2,6 @@ package dev.weir.core.read;
 
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.HelpSchedule;
-import dev.weir.core.merge.Merger;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.DecodeGate;
 import dev.weir.core.sample.PartialSizeLimit;
@@ -109,7 +108,6 @@ public final class Reader {
   private final LateWindows lateWindows;
   private final TaskCursors tasks;
   private final BacklogLender lender;
-  private final RereadTimer rereads = new RereadTimer();
 
   private long settledBeforeMs;
 
@@ -134,7 +132,7 @@ public final class Reader {
     live = cursorGroup(null, true);
     lateWindows = new LateWindows(schedule, dueMs -> cursorGroup(dueMs, true));
     late = lateWindows.late;
-    tasks = new TaskCursors(schedule, live, late);
+    tasks = new TaskCursors(schedule, live, setup.keepsOrder() ? live : late);
     lender = new BacklogLender(new HelpSchedule(schedule), live);
   }
 
@@ -169,7 +167,6 @@ public final class Reader {
     // is used whole or not at all, so the new partition must not share one with them.
     live.runAwaitingDrain();
     release(List.of(partition));
-    rereads.startWaitAgain();
     firstOwedMs = Math.min(firstOwedMs, checkpoint.owedFromMs());
     PartitionCursor cursor = liveCursor(partition, checkpoint);
     if (!cursor.isLocated()
@@ -197,7 +194,6 @@ public final class Reader {
     late.sendAll();
     Map<Integer, Checkpoint> next = checkpoints();
     next.keySet().retainAll(partitions);
-    rereads.startWaitAgain();
     live.remove(cursor -> cursor.isOwn() && partitions.contains(cursor.partition()));
     late.remove(cursor -> cursor.isOwn() && partitions.contains(cursor.partition()));
     return next;
@@ -232,7 +228,6 @@ public final class Reader {
     scanners.allocation = allocation;
     live.shedder().mergersWaitLonger(allocation.graceMs());
     if (newSettledBeforeMs != settledBeforeMs) {
-      rereads.reset();
       partitionsAtPlanBefore = partitionsAtPlan;
       partitionsAtPlan = liveCursors().size();
     }
@@ -270,7 +265,7 @@ public final class Reader {
   /** Takes on tasks, and drops those that are not among them. Those that it has carry on. */
   public void help(Help help, long nowMs) {
     live.shedder().rescued = help.rescued();
-    live.shedder().clusterHasRoom(help.clusterHasRoom(), nowMs);
+    live.shedder().clusterHasRoom(help.clusterHasRoom() && !setup.keepsOrder(), nowMs);
     tasks.follow(
         help.tasks().stream()
             .filter(task -> task.windowMs() >= settledBeforeMs && task.windowMs() < endMs)
@@ -438,55 +433,12 @@ public final class Reader {
     double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
     scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
     keepUp(nowMs);
-    if (setup.keepsOrder()) {
-      rereadIfStuck(nowMs);
-    } else {
-      rereadIfStuckAtTheEnd(nowMs);
-    }
     double growth = (double) liveCursors().size() / Math.max(1, partitionsAtPlanBefore);
     boolean grows = partitionsAtPlanBefore > 0 && live.shedder().clusterHasRoom();
     scanners.growth = grows ? Math.min(MOST_GROWTH, growth) : 1;
     lender.tick(nowMs);
     live.tick(nowMs);
     late.tick(nowMs);
-  }
-
-  /**
-   * Reads the oldest unpublished window again for as long as it stays unpublished. A takeover can
-   * leave overlapping partials of which no choice covers it, and a reader that never sheds must not
-   * let that gap stand. Every reader does the same, so together their new partials cover the
-   * window.
-   */
-  private void rereadIfStuck(long nowMs) {
-    boolean isStuck =
-        settledBeforeMs != 0
-            && live.cursors().stream().allMatch(cursor -> cursor.windowMs() > settledBeforeMs);
-    if (rereads.isDue(isStuck, 0, nowMs)) {
-      for (int partition : partitions()) {
-        var all = new HelpTask(Gap.fromStart(settledBeforeMs, partition, Gap.END), 0, true, 0);
-        live.add(new PartitionCursor(all, schedule.windowLengthMs()));
-      }
-    }
-  }
-
-  /**
-   * A merger that waits for all gives a gap up once it sees a reader that sheds far ahead. Nobody
-   * gets that far after a version's last windows, so there such a reader fills the gap too. It
-   * first leaves other mergers the time to give up.
-   */
-  private void rereadIfStuckAtTheEnd(long nowMs) {
-    boolean isStuck =
-        nowMs >= endMs
-            && settledBeforeMs != 0
-            && settledBeforeMs < endMs
-            && late.cursors().isEmpty();
-    if (rereads.isDue(isStuck, schedule.deadlineMs() + 2 * Merger.PATIENCE_MS, nowMs)) {
-      for (int partition : partitions()) {
-        lateWindows.leaveForLater(
-            cursor(partition, Checkpoint.startOf(settledBeforeMs)),
-            schedule.endMs(settledBeforeMs));
-      }
-    }
   }
 
   /**

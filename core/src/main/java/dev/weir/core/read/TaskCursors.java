@@ -26,6 +26,7 @@ final class TaskCursors {
   private final CursorGroup late;
   private final Map<HelpTask.Id, Held> held = new LinkedHashMap<>();
 
+  /** A task of a window that can no longer be on time goes to {@code late}. */
   TaskCursors(DeadlineSchedule schedule, CursorGroup live, CursorGroup late) {
     this.schedule = schedule;
     this.live = live;

@@ -24,7 +24,7 @@ class HelpPlannerTest {
   private static final Checkpoint READING = new Checkpoint(window(0), 70, false, window(0));
   private static final Checkpoint FINISHED = new Checkpoint(window(1), 90, true, window(1));
 
-  private final HelpPlanner planner = new HelpPlanner(new HelpSchedule(Toy.COMPILED.job()));
+  private final HelpPlanner planner = new HelpPlanner(new HelpSchedule(Toy.COMPILED.job()), false);
   private final List<HelpOrders> plans = new ArrayList<>();
 
   @Test

@@ -25,7 +25,7 @@ class LoanPlanningTest {
   private static final Checkpoint READING = new Checkpoint(window(0), 70, false, window(0));
   private static final HelpTask RANGE = new HelpTask(READING.gapTo(0, 200_070), 0, false, 200_000);
 
-  private final HelpPlanner planner = new HelpPlanner(TIMES);
+  private final HelpPlanner planner = new HelpPlanner(TIMES, false);
   private final Map<String, HeldTasks> nodes = new TreeMap<>();
   private final Map<String, ReaderLoad> workloads = new TreeMap<>();
   private final Map<String, Map<Integer, Checkpoint>> checkpoints = new TreeMap<>();

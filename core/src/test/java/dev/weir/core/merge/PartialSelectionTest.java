@@ -69,7 +69,7 @@ class PartialSelectionTest {
     PartialSelection selection = PartialSelection.of(candidates);
 
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      for (Gap gap : selection.gaps(Toy.FIRST_MS, partition)) {
+      for (Gap gap : selection.gaps(Toy.FIRST_MS, partition, false)) {
         OffsetSpan read = span(partition, Math.max(0, gap.from()), Math.min(END, gap.to()));
         candidates.add(partial(100, read));
       }
@@ -106,7 +106,8 @@ class PartialSelectionTest {
     Partial sent = Partial.parse(first.toBytes()).orElseThrow();
 
     assertThat(
-            PartialSelection.of(List.of(sent, partial(1, span(0, 5, END)))).gaps(Toy.FIRST_MS, 0))
+            PartialSelection.of(List.of(sent, partial(1, span(0, 5, END))))
+                .gaps(Toy.FIRST_MS, 0, false))
         .containsExactly(new Gap(Toy.FIRST_MS, 0, 2, false, 5, mark, false));
   }
 
@@ -114,7 +115,7 @@ class PartialSelectionTest {
   void aStartThatNoBatchHasProvenMustBeFoundAgain() {
     Partial reminder = partial(1, new OffsetSpan(0, 3, 3, true, false, false));
 
-    assertThat(PartialSelection.of(List.of(reminder)).gaps(Toy.FIRST_MS, 0))
+    assertThat(PartialSelection.of(List.of(reminder)).gaps(Toy.FIRST_MS, 0, false))
         .containsExactly(Gap.fromStart(Toy.FIRST_MS, 0, Gap.END));
   }
 
@@ -126,8 +127,12 @@ class PartialSelectionTest {
     PartialSelection selection =
         PartialSelection.of(List.of(partial(1, span(0, 0, 2), afterUnreadable, lossy)));
 
-    assertThat(selection.gaps(Toy.FIRST_MS, 0)).isEmpty();
-    assertThat(selection.gaps(Toy.FIRST_MS, 1)).isEmpty();
+    assertThat(selection.gaps(Toy.FIRST_MS, 0, false)).isEmpty();
+    assertThat(selection.gaps(Toy.FIRST_MS, 1, true)).isEmpty();
+    assertThat(selection.gaps(Toy.FIRST_MS, 0, true))
+        .as("where windows wait for a late schema")
+        .extracting(Gap::to)
+        .containsExactly(5L);
   }
 
   @Test

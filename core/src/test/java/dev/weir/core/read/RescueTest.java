@@ -172,66 +172,21 @@ class RescueTest {
   }
 
   @Test
-  void aReaderThatNeverShedsReadsAWindowOnceMoreIfItStaysUnpublished() {
+  void aReaderThatNeverShedsReadsAnUnpublishedWindowAgainOnlyIfItIsToldTo() {
     Reader exact = reader(true);
     exact.assign(0, new Checkpoint(window(1), 30, true, window(1)));
     exact.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(0));
-    exact.tick(CLOSE_MS, 0);
-    exact.tick(CLOSE_MS + 5000, 0);
-    assertThat(tasksOf(exact)).isEmpty();
-
-    exact.tick(CLOSE_MS + 7000, 0);
-    tasksOf(exact).get(0).located(0, 0, CLOSE_MS);
-    Delivery.to(exact, tasksOf(exact).get(0), List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), CLOSE_MS);
-    assertWhole();
-
-    exact.tick(CLOSE_MS + 60_000, 0);
-    assertThat(tasksOf(exact)).isEmpty();
-  }
-
-  @Test
-  void aReaderThatNeverShedsGoesOnReadingAnUnpublishedWindowAtGrowingIntervals() {
-    Reader exact = reader(true);
-    exact.assign(0, new Checkpoint(window(1), 30, true, window(1)));
-    exact.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(0));
-    int readings = 0;
-    for (long nowMs = CLOSE_MS; nowMs < CLOSE_MS + 300_000; nowMs += 1000) {
+    long nowMs = CLOSE_MS;
+    for (; nowMs < CLOSE_MS + 60_000; nowMs += 1000) {
       exact.tick(nowMs, 0);
-      if (tasksOf(exact).stream().anyMatch(cursor -> !cursor.isLocated())) {
-        readings++;
-        tasksOf(exact).get(0).located(0, 0, nowMs);
-        Delivery.to(
-            exact, tasksOf(exact).get(0), List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), nowMs);
-      }
+      assertThat(tasksOf(exact)).isEmpty();
     }
 
-    assertThat(readings).isEqualTo(5);
-    assertWhole();
-  }
+    var task = new HelpTask(Gap.fromStart(window(0), 0, Gap.END), 0, true, 30);
+    exact.help(new Reader.Help(List.of(task), Set.of(0), false), nowMs);
+    tasksOf(exact).get(0).located(0, 0, nowMs);
+    Delivery.to(exact, tasksOf(exact).get(0), List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), nowMs);
 
-  /** Mergers with --exact wait for that, and no later window will show them that it sheds. */
-  @Test
-  void aReaderThatShedsReadsAVersionsLastWindowAgainIfItStaysUnpublished() {
-    Reader reader = reader();
-    reader.assign(0, new Checkpoint(window(1), 30, true, window(1)));
-    reader.endAt(window(1));
-    reader.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(0));
-    CursorGroup late = reader.cursorGroups().get(LATE);
-    List<Long> readingsMs = new ArrayList<>();
-    for (long nowMs = CLOSE_MS; nowMs < CLOSE_MS + 600_000; nowMs += 1000) {
-      if (nowMs == CLOSE_MS + 100_000) {
-        reader.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(1));
-      }
-      reader.tick(nowMs, 0);
-      reader.schedule(nowMs);
-      for (PartitionCursor again : late.cursors().stream().filter(c -> !c.isLocated()).toList()) {
-        readingsMs.add(nowMs - CLOSE_MS);
-        again.located(0, 0, nowMs);
-        Delivery.to(reader, again, List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), nowMs);
-      }
-    }
-
-    assertThat(readingsMs).hasSize(2).allMatch(ms -> 30_000 < ms && ms < 100_000);
     assertWhole();
   }
 

@@ -27,12 +27,6 @@ public final class AssignedWork {
   private static final long HANDOVER_PATIENCE_MS = 2000;
 
   /**
-   * A node that never sheds waits longer for a handover, since overlapping partials would leave
-   * some input unused.
-   */
-  private static final long EXACT_HANDOVER_PATIENCE_MS = 8000;
-
-  /**
    * A partition that was assigned to this node in some generation, and that its old owner has not
    * yet released.
    */
@@ -87,8 +81,7 @@ public final class AssignedWork {
     stale.removeAll(toHandOver);
     toHandOver.addAll(share.given());
     toHandOver.removeAll(share.partitions());
-    long patienceMs = context.exact() ? EXACT_HANDOVER_PATIENCE_MS : HANDOVER_PATIENCE_MS;
-    long untilMs = schedule.latestHandoverMs(context.clock().nowMs()) + patienceMs;
+    long untilMs = schedule.latestHandoverMs(context.clock().nowMs()) + HANDOVER_PATIENCE_MS;
     share.awaited().forEach(p -> awaited.put(p, new Awaited(next.generation(), untilMs)));
     dropStale(stale);
     return stale;

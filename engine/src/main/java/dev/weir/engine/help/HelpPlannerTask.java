@@ -71,7 +71,7 @@ public final class HelpPlannerTask implements WorkerThread.Task {
     long sinceMs = context.clock().nowMs() - times.schedule().windowLengthMs();
     reports =
         new Inbox(context.kafka(), TopicFollower.Lane.RESCUE, partition, FollowFrom.time(sinceMs));
-    planner = new HelpPlanner(times);
+    planner = new HelpPlanner(times, context.exact());
   }
 
   private void watch() {

@@ -86,9 +86,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     if (offer.reads() && context.compiled().job().encoding().kind() == Encoding.Kind.JSON) {
       closers.push(context.start("vectors", new VectorWarmUp(cpu))::close);
     }
-    if (!context.exact()) {
-      startRescue(offer);
-    }
+    startHelp(offer);
     capacity =
         new DecodeCapacityProbe(
             context,
@@ -99,7 +97,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("capacity", capacity)::abandon);
   }
 
-  private void startRescue(GroupMembership.Offer offer) {
+  private void startHelp(GroupMembership.Offer offer) {
     Consumer<HelpOrders> toMergers = orders -> replicas.expectRivals(orders.contested());
     Consumer<HelpOrders> toReaders = offer.reads() ? readerThreads::follow : orders -> {};
     var follower = new HelpOrdersFollower(context, toReaders.andThen(toMergers));

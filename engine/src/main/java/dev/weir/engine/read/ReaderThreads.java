@@ -105,7 +105,8 @@ public final class ReaderThreads implements AutoCloseable {
   }
 
   public synchronized void assign(int partition, Checkpoint committed) {
-    Checkpoint checkpoint = held.takeOver(partition, committed, context.clock().nowMs());
+    Checkpoint checkpoint =
+        context.exact() ? committed : held.takeOver(partition, committed, context.clock().nowMs());
     if (readerThreads.size() < readerThreadsWanted()
         && readerThreads.stream().allMatch(readerThreadOf::containsValue)) {
       addReaderThread();

@@ -89,7 +89,10 @@ final class PartitionHandover {
       applied = false;
     } else {
       awaited.remove(partition);
-      Checkpoint start = node.helper().held().takeOver(partition, saved.checkpoint(), nowMs);
+      Checkpoint start =
+          cluster.blueprint().isExact()
+              ? saved.checkpoint()
+              : node.helper().held().takeOver(partition, saved.checkpoint(), nowMs);
       node.readerThread().assign(partition, start);
       reached(partition, start);
     }

@@ -110,7 +110,7 @@ final class SimulatedHelper {
   private void plan(Set<Integer> shards, long nowMs) {
     List<RescueTopic.Report> reports = topic.reports();
     if (planner == null) {
-      planner = new HelpPlanner(times);
+      planner = new HelpPlanner(times, cluster.blueprint().isExact());
       planner.inputHas(cluster.blueprint().partitions());
       long sinceMs = nowMs - times.schedule().windowLengthMs();
       reportsRead = reports.size();

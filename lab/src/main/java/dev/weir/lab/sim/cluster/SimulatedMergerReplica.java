@@ -26,7 +26,8 @@ final class SimulatedMergerReplica implements MergerReplica.Observer {
         new MergerReplica.Setup(
             node.name(),
             cluster.compiled(),
-            new Merger.Settings(shard, false, node.machine().room(), MOST_BYTES),
+            new Merger.Settings(
+                shard, cluster.blueprint().isExact(), node.machine().room(), MOST_BYTES),
             SimulatedJobs.START_MS,
             node.startedMs(),
             cluster.blueprint().seed() * 31 + node.name().hashCode());

@@ -56,7 +56,9 @@ final class SimulatedReaderThread {
     decoder = new PackedDecoder(config.job(), costs.decodeNs() > 0);
     outbox = new SimulatedOutbox(cluster, node, this::reached);
     reader =
-        new Reader(new Reader.Setup(cluster.scanning(decoder), false, this::post, ids::nextLong));
+        new Reader(
+            new Reader.Setup(
+                cluster.scanning(decoder), config.isExact(), this::post, ids::nextLong));
     reader.room(node.machine().room());
     long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / costs.exactNs());
     log =

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param planDelayMs how long a plan takes to reach the readers, or {@link #NEVER}
  * @param keepsLog whether to keep all input, which faults and the check of replay need
+ * @param isExact whether every node runs with {@code --exact}
  */
 public record SimulationConfig(
     Job job,
@@ -20,6 +21,7 @@ public record SimulationConfig(
     LinkSpec hardware,
     long planDelayMs,
     boolean keepsLog,
+    boolean isExact,
     long seed) {
 
   public static final long NEVER = 1L << 40;
@@ -33,22 +35,27 @@ public record SimulationConfig(
       CpuCosts prices,
       long seed) {
     return new SimulationConfig(
-        job, producers, machines, shards, prices, LinkSpec.STEADY, 0, false, seed);
+        job, producers, machines, shards, prices, LinkSpec.STEADY, 0, false, false, seed);
   }
 
   public SimulationConfig on(LinkSpec other) {
     return new SimulationConfig(
-        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, seed);
+        job, producers, machines, shards, prices, other, planDelayMs, keepsLog, isExact, seed);
   }
 
   public SimulationConfig withPlanDelayMs(long ms) {
     return new SimulationConfig(
-        job, producers, machines, shards, prices, hardware, ms, keepsLog, seed);
+        job, producers, machines, shards, prices, hardware, ms, keepsLog, isExact, seed);
   }
 
   public SimulationConfig keepingLog() {
     return new SimulationConfig(
-        job, producers, machines, shards, prices, hardware, planDelayMs, true, seed);
+        job, producers, machines, shards, prices, hardware, planDelayMs, true, isExact, seed);
+  }
+
+  public SimulationConfig exact() {
+    return new SimulationConfig(
+        job, producers, machines, shards, prices, hardware, planDelayMs, keepsLog, true, seed);
   }
 
   int partitions() {

@@ -61,6 +61,9 @@ public final class PeakStudy extends Study {
   @Option(names = "--hot", description = "Send half of the input to one partition.")
   private boolean hot;
 
+  @Option(names = "--exact", description = "Run every node with --exact.")
+  private boolean exact;
+
   @Option(
       names = "--runs",
       description =
@@ -158,14 +161,16 @@ public final class PeakStudy extends Study {
         new ArrayList<>(Collections.nCopies(one.readers(), SimulatedNodeSpec.reader(1)));
     machines.addAll(Collections.nCopies(3, SimulatedNodeSpec.merger(1)));
     var traffic = new Traffic(base, BurstSchedule.NONE, scenarios, one.seed());
-    return SimulationConfig.of(
-            SimulatedJobs.pacing(95),
-            new PackedBatchGenerator(traffic),
-            machines,
-            SHARDS,
-            costs,
-            one.seed())
-        .keepingLog();
+    SimulationConfig config =
+        SimulationConfig.of(
+                SimulatedJobs.pacing(95),
+                new PackedBatchGenerator(traffic),
+                machines,
+                SHARDS,
+                costs,
+                one.seed())
+            .keepingLog();
+    return exact ? config.exact() : config;
   }
 
   private static String brief(Intake intake) {
