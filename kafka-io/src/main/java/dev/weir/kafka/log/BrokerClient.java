@@ -9,9 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
-import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -65,15 +60,6 @@ public final class BrokerClient implements AutoCloseable {
 
   /** For an answer that keeps coming, and that cannot be had in a shorter form. */
   private static final int PATIENT_TIMEOUT_MS = 300_000;
-
-  private static final long DOUBT_BACKOFF_MS = 150;
-
-  /**
-   * While nothing else is amiss, a doubt is put to one of so few brokers, to keep few connections.
-   */
-  private static final int WITNESSES = 3;
-
-  private static final long TROUBLE_LASTS_MS = 5000;
 
   /** With fewer, a far node's proofs queue up faster than they can be sent. */
   private static final int MOST_IN_FLIGHT = 100;
@@ -120,7 +106,7 @@ public final class BrokerClient implements AutoCloseable {
   private final Time time = Time.SYSTEM;
   private final Metrics metrics = new Metrics();
   private final FetchBufferPool buffers = new FetchBufferPool();
-  private final Metadata metadata;
+  private final RecreationAwareMetadata metadata;
   private final ApiVersions versions = new ApiVersions();
   private final SharedClients.Lease<ControllerCheck> controllers;
   private final WholeResponseSelector selector;
@@ -135,14 +121,11 @@ public final class BrokerClient implements AutoCloseable {
   private final Map<String, TopicLeaders> lastProven = new HashMap<>();
   private final Map<String, Round> lastRounds = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
-  private final Set<Node> askedInDoubt = new HashSet<>();
+  private final LeaderDoubts doubts;
   private final ArrayDeque<BooleanSupplier> deferred = new ArrayDeque<>();
   private final ArrayDeque<Runnable> sequels = new ArrayDeque<>();
   private Arriving handled;
   private FetchPriority priority = FetchPriority.LIVE;
-  private final int firstWitness = ThreadLocalRandom.current().nextInt(1 << 20);
-  private long doubtedMs;
-  private long refreshedMs;
   private int leadersVersion = -1;
 
   /** The requests sent and the answers taken. */
@@ -159,6 +142,7 @@ public final class BrokerClient implements AutoCloseable {
     String clientId = kafka.clientId() + "-fetch";
     LogContext log = new LogContext("[" + clientId + "] ");
     metadata = new RecreationAwareMetadata(topics, log);
+    doubts = new LeaderDoubts(this, metadata, topics);
     metadata.bootstrap(
         ClientUtils.parseAndValidateAddresses(
             config.getList("bootstrap.servers"), config.getString("client.dns.lookup")));
@@ -403,7 +387,8 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Starts a metadata refresh. */
   public void refresh() {
-    refreshedMs = time.milliseconds();
+    doubts.noteTrouble(time.milliseconds());
+    metadata.isUsedFor(leaders.size());
     metadata.requestUpdate(true);
   }
 
@@ -438,54 +423,7 @@ public final class BrokerClient implements AutoCloseable {
    * overdue.
    */
   public void doubt(Node broker) {
-    long nowMs = time.milliseconds();
-    if (Math.abs(nowMs - doubtedMs) < DOUBT_BACKOFF_MS) {
-      return;
-    }
-    doubtedMs = nowMs;
-    Predicate<Node> isDoubted =
-        any -> any.host().equals(broker.host()) && any.port() == broker.port();
-    boolean isCalm = Math.abs(nowMs - refreshedMs) > TROUBLE_LASTS_MS && askedInDoubt.isEmpty();
-    List<Node> others = new ArrayList<>(isCalm ? witnesses() : allBrokers());
-    others.removeIf(isDoubted.or(askedInDoubt::contains));
-    if (!others.isEmpty()) {
-      askInDoubt(others.get(ThreadLocalRandom.current().nextInt(others.size())));
-      allBrokers().stream().filter(isDoubted).forEach(this::askInDoubt);
-    }
-  }
-
-  private List<Node> witnesses() {
-    List<Node> all = allBrokers().stream().sorted(Comparator.comparingInt(Node::id)).toList();
-    return IntStream.range(0, Math.min(WITNESSES, all.size()))
-        .mapToObj(turn -> all.get((firstWitness + turn) % all.size()))
-        .toList();
-  }
-
-  private void askInDoubt(Node broker) {
-    if (askedInDoubt.add(broker)) {
-      send(
-          broker,
-          new MetadataRequest.Builder(List.copyOf(topics), false),
-          MetadataResponse.class,
-          response -> {
-            askedInDoubt.remove(broker);
-            response
-                .filter(news -> !news.brokers().isEmpty()) // There would be nobody left to ask.
-                .filter(this::namesANewerLeader)
-                .ifPresent(
-                    news ->
-                        metadata.updateWithCurrentRequestVersion(news, false, time.milliseconds()));
-          });
-    }
-  }
-
-  private boolean namesANewerLeader(MetadataResponse response) {
-    return response.topicMetadata().stream()
-        .flatMap(its -> its.partitionMetadata().stream())
-        .anyMatch(
-            told ->
-                told.leaderEpoch.orElse(-1)
-                    > metadata.lastSeenLeaderEpoch(told.topicPartition).orElse(-1));
+    doubts.doubt(broker, leaders, time.milliseconds());
   }
 
   /**

@@ -24,10 +24,12 @@ final class RecreationAwareMetadata extends Metadata {
 
   private static final long AGE_MS = 10_000;
   private static final long BACKOFF_MS = 100;
+  private static final long LONGEST_BACKOFF_MS = 1000;
 
   private final Collection<String> topics;
   private final Map<String, Uuid> ids = new HashMap<>();
   private final Set<String> replaced = new HashSet<>();
+  private long backoffMs;
 
   /** Asks about whatever {@code topics} holds at the time, and never has one created. */
   RecreationAwareMetadata(Collection<String> topics, LogContext log) {
@@ -59,6 +61,25 @@ final class RecreationAwareMetadata extends Metadata {
       replaced.clear();
     }
     super.update(requestVersion, response, isPartial, nowMs);
+  }
+
+  /** How many partitions an answer lists. */
+  int listed() {
+    return topics.stream().mapToInt(topic -> fetch().partitionsForTopic(topic).size()).sum();
+  }
+
+  /**
+   * Rests between updates for a millisecond for each partition listed, over the number that are
+   * used. A topic's readers then ask for about as much together, however many they are.
+   */
+  synchronized void isUsedFor(int partitions) {
+    backoffMs = partitions == 0 ? 0 : Math.min(LONGEST_BACKOFF_MS, listed() / partitions);
+  }
+
+  @Override
+  public synchronized long timeToAllowUpdate(long nowMs) {
+    long restMs = Math.min(backoffMs, lastSuccessfulUpdate() + backoffMs - nowMs);
+    return Math.max(super.timeToAllowUpdate(nowMs), restMs);
   }
 
   /** Partitions only grow, so such an answer is that of a broker which is out of date. */

@@ -137,6 +137,9 @@ public abstract class ThreeStubBrokers {
     /** Those of its descriptions for which any topic was asked. */
     final AtomicInteger listings = new AtomicInteger();
 
+    /** Its answers about a few partitions only. */
+    final AtomicInteger pages = new AtomicInteger();
+
     final AtomicInteger commits = new AtomicInteger();
     volatile boolean isCaughtUp;
     volatile Set<Integer> dropped = Set.of();
@@ -217,7 +220,8 @@ public abstract class ThreeStubBrokers {
       IntStream.range(asked.cursor().partitionIndex(), now.partitions())
           .limit(asked.responsePartitionLimit())
           .mapToObj(p -> new DescribeTopicPartitionsResponsePartition().setPartitionIndex(p))
-          .forEach(topic.partitions()::add);
+          .forEach(each -> topic.partitions().add(each.setLeaderEpoch(now.epoch())));
+      pages.incrementAndGet();
       var data = new DescribeTopicPartitionsResponseData();
       data.topics().add(topic.setErrorCode(now.error().code()));
       return data;
