@@ -11,3 +11,9 @@ An idle reader received 170 kB/s, and a broker sent up to 114 MB/s for about 10 
 ### 2. The same, once a doubt asks only about the reader's own partitions
 
 **Question.** Was that the cause, and what comes next?
+
+**It was one cause, and the job collapsed again (38 core-hours).** With no input a broker now sent 4 to 8 MB/s, where it had sent 14, and an idle reader received about 70 kB/s.
+But the idle cluster still took over two cores of each broker, and hosts took half of four brokers' CPU. At 1.9M events/s results were over 3 s late and missed input.
+
+- **Brokers died for want of file descriptors,** of which these machines allow 20,000. A calm reader has about seven connections to each of twelve brokers. Once rescues began, brokers had up to 17,000 each. That presumably ended the first run too.
+- A merger spent most of its CPU choosing among overlapping partials, again after each that came, only to say which edges it wanted.
