@@ -26,6 +26,11 @@ final class PendingWindow {
    */
   private static final double MOST_READ_AGAIN = 0.35;
 
+  /** A request for edges stands for a millisecond for each so many partials, up to a limit. */
+  private static final int PARTIALS_PER_MS = 20;
+
+  private static final long LONGEST_REQUEST_MS = 100;
+
   /**
    * By partition, whether what leaders say are recorded cuts, which overrule readers as no search
    * can.
@@ -53,6 +58,9 @@ final class PendingWindow {
 
   private PartialSelection selection;
   private List<Partial> lastChosen = List.of();
+
+  private LeaderWindowOffsets.Request lastRequest;
+  private long requestedMs;
 
   /** Whether any of its edges is a cut. */
   private boolean hasCuts;
@@ -314,10 +322,17 @@ final class PendingWindow {
             && coverage.gaps() * COVERED_PER_MISSING <= coverage.covered());
   }
 
-  /** What to ask leaders, given each partition's extent in the window before. */
+  /**
+   * What to ask leaders, given each partition's extent in the window before. That takes a choice
+   * among all partials, which is too dear to make after each of thousands.
+   */
   LeaderWindowOffsets.Request request(
       long windowMs, int partitions, IntFunction<PartitionWindowOffsets> before, long nowMs) {
     askedMs = askedMs == 0 ? nowMs : askedMs;
+    long standsMs = Math.min(LONGEST_REQUEST_MS, partials.size() / PARTIALS_PER_MS);
+    if (lastRequest != null && Math.abs(nowMs - requestedMs) < standsMs) {
+      return lastRequest;
+    }
     Set<Integer> wanted = new TreeSet<>();
     Set<Integer> lackingStart = new TreeSet<>();
     for (int p = 0; p < partitions; p++) {
@@ -328,7 +343,9 @@ final class PendingWindow {
         }
       }
     }
-    return new LeaderWindowOffsets.Request(windowMs, wanted, lackingStart);
+    requestedMs = nowMs;
+    lastRequest = new LeaderWindowOffsets.Request(windowMs, wanted, lackingStart);
+    return lastRequest;
   }
 
   /** What is known of every partition, checked against the windows on either side. */
