@@ -80,8 +80,9 @@ public final class ReaderCpuBudget {
     (yields ? yieldingCpuNs : reservedCpuNs).addAndGet(cpuNs);
   }
 
-  public double backgroundSeconds() {
-    return (double) backgroundCpuNs.get() / 1e9;
+  /** The CPU time of all background work so far. */
+  public long backgroundNs() {
+    return backgroundCpuNs.get();
   }
 
   /** What was left for background work when last measured. */

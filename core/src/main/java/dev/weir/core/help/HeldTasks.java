@@ -115,6 +115,12 @@ public final class HeldTasks {
     return isOffering() || !held.isEmpty() || (clusterHasRoom && workload.isBusy());
   }
 
+  /** Whether it wants a helper, or any node has a task, in a window that is not yet published. */
+  public boolean isHelpUnderWay(long settledBeforeMs) {
+    return Stream.concat(offered.keySet().stream(), orders.orders().stream().map(Order::task))
+        .anyMatch(task -> task.windowMs() >= settledBeforeMs);
+  }
+
   /** Whether it has lent something that no orders have named yet. */
   public boolean isOffering() {
     return !offered.isEmpty();

@@ -64,6 +64,10 @@ public record ReaderLoad(
         starved + other.starved);
   }
 
+  public ReaderLoad fasterBy(double factor) {
+    return new ReaderLoad(cpus, factor * eventsPerMs, arrivingPerMs, backlog, starved);
+  }
+
   public ReaderLoad plusBacklog(double events) {
     return new ReaderLoad(cpus, eventsPerMs, arrivingPerMs, backlog + events, starved);
   }

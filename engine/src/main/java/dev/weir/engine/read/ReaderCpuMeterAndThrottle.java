@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.control.ExponentialDecay;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
@@ -48,11 +49,20 @@ final class ReaderCpuMeterAndThrottle {
 
   private static final double LONGEST_SLEEP_NS = 1e6 * Reader.TICK_MS / 2;
 
+  /** About as long as a reader remembers its speed. */
+  private static final double SLOWDOWN_HALF_LIFE_NS = 500e6;
+
   private final ReaderCpuBudget cpu;
   private final ThreadTime time;
   private long lapStartNs;
   private long lapStartCpuNs;
+  private long lapStartBackgroundNs;
   private long waitedNs;
+
+  // In recent laps: how long it was busy, and for how much of that a recount had its core.
+  private double recentBusyNs;
+  private double recentTakenNs;
+
   private double creditNs;
   private long settledNs;
   private long settledCpuNs;
@@ -133,9 +143,26 @@ final class ReaderCpuMeterAndThrottle {
     double busyNs = Math.min((double) elapsedNs, Math.max((double) (elapsedNs - waitedNs), owedNs));
     owedNs = Math.max(0, Math.min(MOST_OWED_NS, owedNs - busyNs));
     cpu.spentReading(spentNs);
+    long backgroundNs = cpu.backgroundNs() - lapStartBackgroundNs;
+    long offCpuNs = elapsedNs - waitedNs - spentNs;
+    double kept = ExponentialDecay.kept((double) elapsedNs, SLOWDOWN_HALF_LIFE_NS);
+    recentBusyNs = kept * recentBusyNs + busyNs;
+    recentTakenNs *= kept;
+    if (cpu.isEnforced()) { // Otherwise recounts have cores of their own.
+      recentTakenNs += (double) Math.max(0, Math.min(offCpuNs, backgroundNs / readerThreads));
+    }
+    lapStartBackgroundNs += backgroundNs;
     lapStartNs += elapsedNs;
     lapStartCpuNs += spentNs;
     waitedNs = 0;
     return busyNs / (double) Math.max(1, elapsedNs);
+  }
+
+  /**
+   * How many times as fast it would lately have been without recounts, which stop once it is asked
+   * for help. One that shares its core takes at most half.
+   */
+  double slowdownByRecounts() {
+    return 1 / (1 - Math.min(0.5, recentTakenNs / Math.max(1, recentBusyNs)));
   }
 }

@@ -280,8 +280,8 @@ final class ReaderThread implements WorkerThread.Task {
 
   private void tellOfHelp() {
     boolean wasBusy = workload.isBusy();
-    workload =
-        reader.workload(Math.min(1, shared.cpu().cpus() / shared.readerThreads().getAsInt()));
+    double cpus = Math.min(1, shared.cpu().cpus() / shared.readerThreads().getAsInt());
+    workload = reader.workload(cpus).fasterBy(meter.slowdownByRecounts());
     if (workload.isBusy() && !wasBusy) {
       shared.onBusy().run();
     }

@@ -173,7 +173,12 @@ public final class ReaderThreads implements AutoCloseable {
     return held.hasNews();
   }
 
-  /** Has something run whenever that or {@link #reportsEveryRound} may have become true. */
+  /** See {@link HeldTasks#isHelpUnderWay}. */
+  public synchronized boolean isHelpUnderWay() {
+    return held.isHelpUnderWay(shared.plans().get().settledBeforeMs());
+  }
+
+  /** Has something run whenever {@link #hasNews} or {@link #reportsEveryRound} may be true. */
   public void onNews(Runnable listener) {
     onNews = listener;
   }

@@ -1,8 +1,10 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
 import dev.weir.core.recount.BurstTracker;
+import dev.weir.core.recount.ReadersFirst;
 import dev.weir.core.recount.RecountUrgency;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.ReaderCpuBudget;
@@ -18,7 +20,8 @@ import java.util.function.ToDoubleFunction;
  *
  * <p>A low thread priority would not do. Under a cgroup quota, a thread of any priority spends the
  * same allowance, and then the kernel stops them all. So recounts draw on a token bucket that fills
- * at the rate of the spare CPU, and that is too small to use up a period's quota at once.
+ * at the rate of the spare CPU, and that is too small to use up a period's quota at once. None is
+ * spare while {@link ReadersFirst} holds.
  *
  * <p>An open or thin window is worth more than a live one's being exact, but less than its target.
  * So its recount may also have the CPU that readers save by decoding a sample, and none that would
@@ -64,6 +67,7 @@ final class RecountCpuThrottle {
   private boolean takesFromReaders;
   private long roomMs;
   private final BurstTracker burst = new BurstTracker();
+  private final ReadersFirst readersFirst = new ReadersFirst();
 
   RecountCpuThrottle(LogClock clock, ReaderCpuBudget cpu, Supplier<LivePipelineState> live) {
     this.clock = clock;
@@ -148,8 +152,16 @@ final class RecountCpuThrottle {
     return live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::hasLateWindows);
   }
 
+  private boolean areReadersFirst() {
+    double leastCores = liveCores(thread -> thread.gainsBySampling() ? 0 : thread.exactNs());
+    boolean isHelpUnderWay = live.get().readerThreads().isHelpUnderWay();
+    readersFirst.observe(leastCores / cpu.cpus(), isHelpUnderWay, clock.nowMs());
+    var schedule = new DeadlineSchedule(live.get().context().compiled().job());
+    return readersFirst.holdsAt(schedule, clock.nowMs());
+  }
+
   private double spareCores() {
-    if (isInBurst() || isBehind() || !live.get().isAvailable()) {
+    if (areReadersFirst() || isInBurst() || isBehind() || !live.get().isAvailable()) {
       return 0;
     }
     // The CPU measurement is a second old, whereas the arrival rate shows a rise within a tenth of
@@ -161,7 +173,7 @@ final class RecountCpuThrottle {
 
   /** What readers could give up, by decoding only a sample, and still read every event. */
   private double coresBesideSampling() {
-    return skips() ? 0 : coresBesideReading(1);
+    return areReadersFirst() || skips() ? 0 : coresBesideReading(1);
   }
 
   /** What readers that skip anyway could give up. A usual burst is better waited out. */

@@ -84,7 +84,8 @@ public final class RecountThreads implements AutoCloseable {
       return;
     }
     hasStarted = true;
-    Metric.RECOUNT_CPU_SECONDS.counterOf(context.meters(), cpu, ReaderCpuBudget::backgroundSeconds);
+    Metric.RECOUNT_CPU_SECONDS.counterOf(
+        context.meters(), cpu, it -> (double) it.backgroundNs() / 1e9);
     startCoordinator();
     if (reads) {
       Counter events = Metric.RECOUNT_EVENTS.counter(context.meters());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.weir.core.read.Reader;
 import dev.weir.engine.ReaderCpuBudget;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderCpuMeterAndThrottleTest {
@@ -34,6 +35,23 @@ class ReaderCpuMeterAndThrottleTest {
       sleeps++;
       longestSleepMs = Math.max(longestSleepMs, ms);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1.667", "0, 1"})
+  void onlyWhatRecountsTookOfItsCoreIsLeftOutOfItsSpeed(long recountMs, double slowdown) {
+    VirtualTime time = new VirtualTime();
+    var cpu = new ReaderCpuBudget(Double.POSITIVE_INFINITY);
+    var meter = new ReaderCpuMeterAndThrottle(cpu, time);
+
+    for (int lap = 0; lap < 20; lap++) {
+      time.cpuNs += 30 * MS;
+      time.sleptNs += 20 * MS;
+      cpu.spentInBackground(recountMs * MS, true);
+      meter.lap(1);
+    }
+
+    assertThat(meter.slowdownByRecounts()).isCloseTo(slowdown, withinPercentage(1));
   }
 
   @ParameterizedTest
