@@ -4,21 +4,23 @@ import dev.weir.core.job.DeadlineSchedule;
 
 /**
  * Moves the cutoff of a shard with many groups by how long its closes have taken. There a window
- * that is read whole is worth far more than one that is not, and is also quicker to close. So the
- * shard waits for as long as a quick close allows. If a result at the usual cutoff would be late
- * all the same, it waits almost until the deadline. See {@code journal/decisions/when-to-skip.md}.
+ * that is read whole is worth far more than one that is not, and is also quicker to close. So a
+ * shard with quick closes waits a little longer. Any other could hardly be on time with input
+ * missing, so it waits as for a late window, unless that was in vain for the last. See {@code
+ * journal/decisions/the-slowest-reader.md}.
  */
 final class CloseTimes {
 
-  // A close with input missing takes at least and at most so many times as long as a whole one.
-  private static final double LEAST_SLOWER = 1.5;
-  private static final double MOST_SLOWER = 2;
+  /** A close with input missing takes about so many times as long as a whole one. */
+  private static final int SLOWER_IF_MISSING = 2;
 
   private final DeadlineSchedule schedule;
 
   // From when each of the last two windows was due until it was committed; 0 until known.
   private long lastMs;
   private long earlierMs;
+
+  private boolean wasWhole;
 
   CloseTimes(DeadlineSchedule schedule) {
     this.schedule = schedule;
@@ -29,25 +31,31 @@ final class CloseTimes {
     lastMs = Math.max(1, closeMs);
   }
 
+  /** Tells it whether the last window that was committed had been read to its end. */
+  void wasWhole(boolean isWhole) {
+    wasWhole = isWhole;
+  }
+
   /** Its windows have few groups, so the usual cutoff holds. */
   void forget() {
     lastMs = earlierMs = 0;
   }
 
-  /** How long after the usual cutoff the shard stops waiting. One odd close does not raise it. */
-  long graceMs() {
+  /**
+   * How long after the usual cutoff the shard stops waiting.
+   *
+   * @param isOldest whether all earlier windows are published, so that no outage is under way
+   */
+  long graceMs(boolean isOldest) {
     long stepMs = schedule.deadlineMs() / 20;
-    long lateInMs =
-        schedule.endMs(0)
-            + schedule.deadlineMs()
-            - DeadlineSchedule.LATE_MARGIN_MS
-            - schedule.cutoffMs(0);
-    if (earlierMs == 0) {
+    long lateMs = schedule.endMs(0) + schedule.deadlineMs() - DeadlineSchedule.LATE_MARGIN_MS;
+    long spareMs =
+        lateMs - stepMs - schedule.cutoffMs(0) - SLOWER_IF_MISSING * Math.max(lastMs, earlierMs);
+    if (lastMs == 0) {
       return 0;
-    } else if (LEAST_SLOWER * (double) Math.min(lastMs, earlierMs) > (double) lateInMs) {
-      return Math.max(0, lateInMs - stepMs);
+    } else if (spareMs < 2 * stepMs && wasWhole && isOldest) {
+      return schedule.deadlineMs();
     }
-    long spareMs = lateInMs - stepMs - (long) (MOST_SLOWER * (double) Math.max(lastMs, earlierMs));
     return Math.max(0, Math.min(2 * stepMs, spareMs));
   }
 }

@@ -102,6 +102,7 @@ final class DueWindows {
   /** Tells it that a window has been committed, by either replica. */
   void committed(long windowMs, boolean isLong, long nowMs) {
     long dueSinceMs = windows.get(windowMs).dueSinceMs;
+    closes.wasWhole(windows.get(windowMs).isClosed(windows.partitions));
     if (!isLong) {
       closes.forget();
     } else if (dueSinceMs <= nowMs && !schedule.isLate(windowMs, dueSinceMs)) {
@@ -111,7 +112,7 @@ final class DueWindows {
 
   /** See {@link CloseTimes#graceMs}. */
   long graceMs() {
-    return closes.graceMs();
+    return closes.graceMs(true);
   }
 
   /** Tells it that a partial of a late window has come. */
@@ -213,8 +214,9 @@ final class DueWindows {
   }
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
+    long graceMs = closes.graceMs(windowMs == windows.ledger.settledBeforeMs());
     return !waitsForAll
-        && nowMs >= schedule.cutoffMs(windowMs) + graceMs()
+        && nowMs >= schedule.cutoffMs(windowMs) + graceMs
         && readToMs >= schedule.cutoffMs(windowMs) - UNREAD_AT_CUTOFF_MS
         && nowMs - startedMs > START_GRACE_MS
         && nowMs >= windows.get(windowMs).askedMs + EDGES_WAIT_MS;

@@ -8,33 +8,40 @@ import org.junit.jupiter.api.Test;
 /** The cutoff is at 1.3 s, and a commit is late from 1.9 s. */
 class CloseTimesTest {
 
-  private static long graceAfter(long... closesMs) {
+  private static CloseTimes after(long... closesMs) {
     CloseTimes times = new CloseTimes(new DeadlineSchedule(10_000, 2000));
     for (long closeMs : closesMs) {
       times.took(closeMs);
+      times.wasWhole(true);
     }
-    return times.graceMs();
+    return times;
   }
 
   @Test
   void aQuickCloseGivesReadersTheTimeThatItSaves() {
-    assertThat(graceAfter(50, 50)).isEqualTo(200);
-    assertThat(graceAfter(50, 200)).isEqualTo(100);
+    assertThat(after(50, 50).graceMs(true)).isEqualTo(200);
   }
 
   @Test
-  void aCloseThatNeedsItsTimeKeepsIt() {
-    assertThat(graceAfter(300, 300)).isZero();
+  void aResultThatCouldHardlyBeOnTimeWithInputMissingWaitsPastTheDeadline() {
+    assertThat(after(300, 300).graceMs(true)).isGreaterThan(700);
+    assertThat(after(500, 50).graceMs(true)).isGreaterThan(700);
   }
 
   @Test
-  void aResultThatWouldBeLateAnywayWaitsToBeWhole() {
-    assertThat(graceAfter(500, 700)).isEqualTo(500);
+  void laterWindowsOfAnOutageDoNotWait() {
+    CloseTimes times = after(300, 300);
+    assertThat(times.graceMs(false)).isZero();
+
+    times.wasWhole(false);
+    assertThat(times.graceMs(true)).isZero();
   }
 
   @Test
-  void oneCloseProvesNothing() {
-    assertThat(graceAfter(50)).isZero();
-    assertThat(graceAfter(300, 3000)).isZero();
+  void theUsualCutoffHoldsUntilALongWindowHasClosed() {
+    CloseTimes times = after(300, 300);
+    times.forget();
+
+    assertThat(times.graceMs(true)).isZero();
   }
 }
