@@ -1,6 +1,7 @@
 package dev.weir.core.read;
 
 import dev.weir.core.job.DeadlineSchedule;
+import java.util.List;
 
 /**
  * The keep probability below which a cursor makes its window's first skip. That skip costs every
@@ -75,6 +76,42 @@ final class FirstSkipLimit {
   boolean mayReadAll(double readable, double lagMs, double leftMs) {
     double openMs = leftMs - (double) schedule.deadlineMs();
     return readable * hopedSpeedup(leftMs) >= 1 || lagMs < RECOVERABLE_LAG / 2 * openMs;
+  }
+
+  /**
+   * Whether a first skip in a long window would save more time than its slower close then costs. It
+   * saves nothing if the window can be read whole by the time that it is due. If mergers wait for
+   * as long as it takes, it saves at most the time that the rest takes to read.
+   *
+   * <p>Both are judged by the reader's steady speed and the cursor's lag alone. A forecast from a
+   * cursor's last turns takes a moment's theft of its CPU, or one slow fetch, for a lasting
+   * shortage. See {@code journal/decisions/the-slowest-reader.md}.
+   *
+   * @param all the cursors that share the reader's time
+   */
+  boolean savesTime(
+      PartitionCursor cursor,
+      List<PartitionCursor> all,
+      long doneByMs,
+      boolean mergersWait,
+      long nowMs) {
+    double left = 0;
+    for (PartitionCursor each : all) {
+      left += each.windowMs() <= cursor.windowMs() ? each.leftOfWindow() + each.queuedBehind : 0;
+    }
+    double takesMs = left / (throughput.lastingSpeedAt(1) * throughput.speedIfExact());
+    // A task lags from its start. That says nothing of its link, but is all there is to go by.
+    if (cursor.isOwn() || !mergersWait) {
+      double waiting = Math.min((double) cursor.backlog(), cursor.leftOfWindow());
+      double lagMs = 1e3 * waiting / (1 + cursor.eventsPerSecond());
+      takesMs = Math.max(takesMs, (double) Math.max(0, cursor.windowEndMs() - nowMs) + lagMs);
+    }
+    return takesMs > (double) Math.max(doneByMs - nowMs, mergersWait ? slowerCloseMs() : 0);
+  }
+
+  /** About how much longer a long window takes to close if any of it was skipped. */
+  private long slowerCloseMs() {
+    return schedule.deadlineMs() * 3 / 10;
   }
 
   /** How many times its present speed it may hope to have, over the time that is left. */

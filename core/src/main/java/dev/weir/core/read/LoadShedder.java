@@ -109,7 +109,8 @@ final class LoadShedder {
   private boolean isPaced;
   private long skippedMs = Long.MIN_VALUE / 2;
   private double roundMs;
-  private long graceMs;
+  private long mergersGraceMs;
+  private List<PartitionCursor> sharing = List.of();
 
   /**
    * Writing a large partial makes every cursor's turn slow, which says nothing of their brokers.
@@ -155,14 +156,14 @@ final class LoadShedder {
     clusterHasRoom = hasRoom;
   }
 
-  /** Tells it how long after their usual cutoff mergers wait. It uses up to 0.3 s of that. */
+  /** Tells it how long after their usual cutoff mergers wait. */
   void mergersWaitLonger(long byMs) {
-    graceMs = Math.min(byMs, schedule.deadlineMs() * 3 / 20);
+    mergersGraceMs = byMs;
   }
 
-  /** How much later than usual a window's last partial may be sent. */
+  /** How much later than usual a window's last partial is due: by up to 0.3 s. */
   long graceMs() {
-    return graceMs;
+    return Math.min(mergersGraceMs, schedule.deadlineMs() * 3 / 20);
   }
 
   /** Others' spare CPU is no room for a reader that a quota holds back, since they may share it. */
@@ -236,6 +237,7 @@ final class LoadShedder {
   void share(
       List<PartitionCursor> ready, boolean keysAreHashed, double longestRoundMs, long nowMs) {
     isPaced = ready.stream().anyMatch(cursor -> cursor.timeShare.isPaced());
+    sharing = ready;
     double speed = throughput.eventsPerMs(true);
     double left = LightSources.serve(ready, c -> (1 + c.leftOfWindow()) / leftMs(c, nowMs) / speed);
     List<PartitionCursor> heavy = ready.stream().filter(c -> !c.timeShare.isLight).toList();
@@ -412,14 +414,15 @@ final class LoadShedder {
    */
   private boolean isOutOfTurns(PartitionCursor cursor, long nowMs) {
     TurnPace pace = cursor.timeShare.pace;
-    if (pace.turnMs() == 0 || nowMs >= schedule.cutoffMs(cursor.windowMs()) + graceMs) {
+    if (pace.turnMs() == 0 || nowMs >= schedule.cutoffMs(cursor.windowMs()) + graceMs()) {
       return false;
     }
     double turns = (double) (sendByMs(cursor, nowMs) - nowMs) / (double) pace.turnMs();
     return turns < TURNS_TO_FINISH * (1 + cursor.rangesQueued)
         && (nowMs >= cursor.windowEndMs() || cursor.knowsWindowEnd())
         && cursor.leftOfWindow() + cursor.queuedBehind
-            > Math.max(1, turns - 1) * (double) pace.offsetsPerTurn();
+            > Math.max(1, turns - 1) * (double) pace.offsetsPerTurn()
+        && !readsOn(cursor, nowMs);
   }
 
   /** Passes all that is left as one range, with a sample that one fetch can bring. */
@@ -476,7 +479,17 @@ final class LoadShedder {
         isSkipping(cursor, nowMs)
             ? whole >= 1
             : firstSkip.mayReadAll(whole, lagMs(cursor, nowMs), leftMs);
-    return !mayReadAll && keep < FirstSkipLimit.BEST_WITH_A_LONG_TAIL;
+    return !mayReadAll && keep < FirstSkipLimit.BEST_WITH_A_LONG_TAIL && !readsOn(cursor, nowMs);
+  }
+
+  /** Whether a cursor may not make its window's first skip, whatever its last turns foretell. */
+  private boolean readsOn(PartitionCursor cursor, long nowMs) {
+    boolean mergersWait = mergersGraceMs >= schedule.deadlineMs();
+    long doneByMs = schedule.sendByMs(cursor.windowMs()) + graceMs() - (long) shortestRoundMs();
+    return throughput.isLongTailed()
+        && !isPaced
+        && cursor.windowMs() != skippedWindowMs
+        && !firstSkip.savesTime(cursor, sharing, doneByMs, mergersWait, nowMs);
   }
 
   /** The keep probability below which a cursor of few groups skips. */
@@ -558,7 +571,7 @@ final class LoadShedder {
   /** Until its window ends, an owner may still skip and be early, so it counts on no grace. */
   private long sendByMs(PartitionCursor cursor, long nowMs) {
     return Math.max(schedule.sendByMs(cursor.windowMs()), cursor.taskDueMs + helpTimes.roundMs())
-        + (cursor.isOwn() && nowMs < cursor.windowEndMs() ? 0 : graceMs);
+        + (cursor.isOwn() && nowMs < cursor.windowEndMs() ? 0 : graceMs());
   }
 
   private double efficiency(PartitionCursor cursor, long nowMs) {

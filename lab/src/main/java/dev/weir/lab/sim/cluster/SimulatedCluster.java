@@ -145,6 +145,15 @@ public final class SimulatedCluster {
     nodes().stream().filter(node -> node.machine().reads()).forEach(node -> node.cpuShare = share);
   }
 
+  /** Runs until a time, while a host takes a share of one node's CPU in spells of about 50 ms. */
+  public void stealFrom(int node, double share, long untilMs, SplittableRandom spells) {
+    while (nowMs() < untilMs) {
+      nodes().get(node).cpuShare = spells.nextDouble() < share ? 0.02 : 1;
+      runUntil(nowMs() + STEP_MS * spells.nextLong(1, 10));
+    }
+    nodes().get(node).cpuShare = 1;
+  }
+
   /** Freezes every node that reads. */
   public void pauseReadersFor(long ms) {
     nodes().stream()

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -36,6 +37,10 @@ public final class ShortageStudy extends Study {
   private static final double PEAK_OF_A_READER = 25_000;
   private static final int BURST_FACTOR = 5;
   private static final int CALM_WINDOWS = 3;
+
+  // A theft begins at most so long before a close, and ends so long after it.
+  private static final long STOLEN_FROM_MS = 3000;
+  private static final long STOLEN_UNTIL_MS = 2000;
 
   /** What an event costs a reader that skips nothing, its share of the partials included. */
   private static final double EVENT_NS = 700;
@@ -63,6 +68,14 @@ public final class ShortageStudy extends Study {
   @Option(names = "--pause-at", description = "In ms before the window's end.")
   private long pauseAtMs = 1000;
 
+  @Option(
+      names = "--stolen",
+      description = "The share of its CPU that one reader loses, in spells, around each close.")
+  private double stolen;
+
+  @Option(names = "--row-us", description = "What a row costs a merger. 200 makes a close slow.")
+  private long rowUs = 3;
+
   @Option(names = "--cold", description = "Readers start in the burst, and slowly.")
   private boolean cold;
 
@@ -85,6 +98,7 @@ public final class ShortageStudy extends Study {
                 "mean odds",
                 "worst",
                 "largest chance",
+                "median ms",
                 "latest ms",
                 "missing"));
     for (int i = 0; i < loads.size(); i++) {
@@ -99,6 +113,7 @@ public final class ShortageStudy extends Study {
           "%.3f".formatted(mean(all, Intake::meanOdds)),
           "%.3f".formatted(worst.meanOdds()),
           percent(worst.largestChance(), 0),
+          all.stream().map(Intake::delayMs).sorted().toList().get(all.size() / 2),
           worst.delayMs(),
           all.stream().filter(Intake::missesInput).count());
     }
@@ -120,6 +135,12 @@ public final class ShortageStudy extends Study {
       cluster.runUntil((window + 1) * WINDOW_MS - pauseAtMs);
       cluster.pauseReadersFor(pauseMs);
     }
+    SplittableRandom random = new SplittableRandom(one.seed());
+    for (int window = first; stolen > 0 && window < first + windows; window++) {
+      long endMs = (window + 1) * WINDOW_MS;
+      cluster.runUntil(endMs - random.nextLong(STOLEN_FROM_MS));
+      cluster.stealFrom(random.nextInt(readers), stolen, endMs + STOLEN_UNTIL_MS, random);
+    }
     finish(cluster, first + windows, one.seed());
     return IntStream.range(first, first + windows).mapToObj(cluster.witness()::intake).toList();
   }
@@ -137,7 +158,7 @@ public final class ShortageStudy extends Study {
         new ArrayList<>(
             Collections.nCopies(readers, new SimulatedNodeSpec(cores, 26_000, true, false)));
     machines.add(new SimulatedNodeSpec(2, 1 << 19, false, true));
-    var costs = new CpuCosts(35, 600, 0, 200, 2, 3000, (long) (dearer * EVENT_NS));
+    var costs = new CpuCosts(35, 600, 0, 200, 2, 1000 * rowUs, (long) (dearer * EVENT_NS));
     SimulationConfig config =
         SimulationConfig.of(
             SimulatedJobs.pacing(95),
@@ -148,6 +169,6 @@ public final class ShortageStudy extends Study {
             one.seed());
     LinkSpec near = config.hardware();
     var slow = new LinkSpec(3, near.bytesPerSecond(), near.writeBytesPerSecond(), 2, 3000, 200);
-    return config.on(far ? slow : near);
+    return config.on(far ? slow : near).keepingLog();
   }
 }

@@ -12,12 +12,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers of a long tail must skip nothing in a window that they could have read whole. */
 class LongTailReadingTest {
   private static final long WINDOW_MS = SimulatedJobs.WINDOW_MS;
   private static final CpuCosts COSTS = new CpuCosts(35, 500, 100, 200, 2, 3000);
+
+  private static final CpuCosts SLOW_CLOSE = new CpuCosts(35, 500, 100, 200, 2, 20_000);
 
   /** What an event costs at those prices, its share of the partials included. */
   private static final double EVENT_NS = 740;
@@ -97,6 +102,28 @@ class LongTailReadingTest {
     assertThat(skipped(cluster)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void soDoesOneWhoseHostTakesHalfOfItsCpuAroundTheClose(long seed) {
+    SimulatedCluster cluster = cluster(1, 0.8, WINDOW_MS, SLOW_CLOSE);
+    cluster.runUntil(3 * WINDOW_MS - 800);
+    cluster.stealFrom(0, 0.55, 3 * WINDOW_MS + 1500, new SplittableRandom(seed));
+    cluster.runUntil(4 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().intake(2).missesInput()).isFalse();
+    assertThat(skipped(cluster)).isZero();
+  }
+
+  @Test
+  void aSlowCloseWaitsForAPartialThatIsSlowToBeSaved() {
+    SimulatedCluster cluster = cluster(1, 0.5, WINDOW_MS, SLOW_CLOSE);
+    cluster.runUntil(3 * WINDOW_MS + 10);
+    cluster.nodes().get(0).cutOffUntilMs = 3 * WINDOW_MS + 2500;
+    cluster.runUntil(4 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().intake(2).missesInput()).isFalse();
+  }
+
   /** Its total's variance follows the mean odds, which no spread of the same skips could lower. */
   @Test
   void aReaderThatMustSkipMostOfAWindowDoesSoEvenly() {
@@ -113,8 +140,12 @@ class LongTailReadingTest {
     return cluster.readers().stream().mapToLong(r -> r.stats().events() - r.stats().opened()).sum();
   }
 
-  /** The burst takes the share {@code load} of the readers' CPU, and lasts. */
   private static SimulatedCluster cluster(int readers, double load, long burstMs) {
+    return cluster(readers, load, burstMs, COSTS);
+  }
+
+  /** The burst takes the share {@code load} of the readers' CPU, and lasts. */
+  private static SimulatedCluster cluster(int readers, double load, long burstMs, CpuCosts costs) {
     Traffic traffic =
         new Traffic(
             new BaseLoad(readers * PEAK_OF_A_READER / BURST_FACTOR, 1, 6000, 8 * readers),
@@ -128,7 +159,7 @@ class LongTailReadingTest {
     machines.add(new SimulatedNodeSpec(2, 1 << 19, false, true));
     return new SimulatedCluster(
         SimulationConfig.of(
-                SimulatedJobs.pacing(95), new PackedBatchGenerator(traffic), machines, 2, COSTS, 1)
+                SimulatedJobs.pacing(95), new PackedBatchGenerator(traffic), machines, 2, costs, 1)
             .keepingLog());
   }
 }
