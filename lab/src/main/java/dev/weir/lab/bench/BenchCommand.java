@@ -2,6 +2,7 @@ package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.bench.uniform.UniformShedderCommand;
+import dev.weir.lab.subscribers.BurstBenchCommand;
 import dev.weir.lab.subscribers.GatewayStartupBenchCommand;
 import dev.weir.lab.subscribers.LongHistoryBenchCommand;
 import dev.weir.lab.subscribers.SubscribersBenchCommand;
@@ -37,7 +38,8 @@ import picocli.CommandLine.Spec;
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,
       GatewayStartupBenchCommand.class,
-      LongHistoryBenchCommand.class
+      LongHistoryBenchCommand.class,
+      BurstBenchCommand.class
     })
 public final class BenchCommand {
 

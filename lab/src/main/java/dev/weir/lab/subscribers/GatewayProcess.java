@@ -32,6 +32,11 @@ final class GatewayProcess implements AutoCloseable {
 
   /** If the cores are not null, it is pinned to them. */
   GatewayProcess(LocalKafka kafka, Path folder, String name, String cores, long firstMs) {
+    this(kafka, folder, name, cores, firstMs, List.of());
+  }
+
+  GatewayProcess(
+      LocalKafka kafka, Path folder, String name, String cores, long firstMs, List<String> flags) {
     List<String> command =
         pinnedTo(
             cores,
@@ -40,6 +45,7 @@ final class GatewayProcess implements AutoCloseable {
     command.add("--data-dir=" + folder.resolve(name));
     command.add("--http-port=" + port);
     command.add("--start=" + firstMs);
+    command.addAll(flags);
     log = folder.resolve(name + ".log");
     process = ChildProcess.start(command, Map.of(), log);
   }

@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -38,6 +40,8 @@ final class LongHistory implements AutoCloseable {
   static final long WINDOW_MS = 10_000;
   static final long DAY_MS = 86_400_000;
   static final long QUARTER_HOUR_MS = 900_000;
+
+  private static final Pattern RANGE = Pattern.compile("\"from\":(\\d+),\"to\":(\\d+),");
 
   private final Job job;
   private final int groups;
@@ -86,6 +90,17 @@ final class LongHistory implements AutoCloseable {
         startMs >= firstLiveMs - DAY_MS - 2 * QUARTER_HOUR_MS ? QUARTER_HOUR_MS : DAY_MS;
     long windowsLeft = (periodMs - startMs % periodMs) / WINDOW_MS;
     return windowsLeft == 1 || (windowsLeft == 2 && region == 0) ? 90 * factor : 0;
+  }
+
+  /** Whether an answer has a campaign's true spend, for the range that it states. */
+  boolean isRightTotal(int campaign, String answer) {
+    Matcher range = RANGE.matcher(answer);
+    long spend =
+        range.find()
+            ? spend(campaign, Long.parseLong(range.group(1)), Long.parseLong(range.group(2)))
+            : -1;
+    return answer.contains(
+        "\"spend\":{\"estimate\":" + spend + ",\"low\":" + spend + ",\"high\":" + spend + "}");
   }
 
   /** A campaign's true spend. */

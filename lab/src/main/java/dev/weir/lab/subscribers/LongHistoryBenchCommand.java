@@ -173,7 +173,10 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
       throws Exception {
     var clients =
         new PacedTotalsClients(
-            gateway.port(), groups / LongHistory.REGIONS, history, text -> say("Wrong: %s", text));
+            gateway.port(),
+            groups / LongHistory.REGIONS,
+            history::isRightTotal,
+            text -> say("Wrong: %s", text));
     // A zone in which the day is nearly over, so that today is as long as it gets.
     int hours = Math.floorMod(22 - (int) (publishedToMs / 3_600_000 % 24) + 12, 24) - 12;
     String today = "last=today&tz=" + ZoneOffset.ofHours(hours).getId().replace("+", "%2B");

@@ -33,21 +33,24 @@ final class PacedTotalsClients {
 
   private static final int CONNECTIONS = 16;
   private static final int MOST_SHOWN = 5;
-  private static final Pattern TOTAL = Pattern.compile("\"from\":(\\d+),\"to\":(\\d+),");
   private static final Pattern ERROR = Pattern.compile("\"error\":\"(\\w+)");
   private static final Pattern HEAD =
       Pattern.compile("Content-Length: (\\d+)\r\n.*?(?<=\r\n)\r\n", Pattern.DOTALL);
 
+  interface Truth {
+    boolean isRight(int campaign, String answer);
+  }
+
   private final int port;
   private final int campaigns;
   private final IntFunction<String> names;
-  private final Optional<LongHistory> truth;
+  private final Optional<Truth> truth;
   private final Consumer<String> onWrong;
   private final AtomicInteger wrong = new AtomicInteger();
   private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
 
   /** The first few wrong answers are passed on whole, as they come. */
-  PacedTotalsClients(int port, int campaigns, LongHistory truth, Consumer<String> onWrong) {
+  PacedTotalsClients(int port, int campaigns, Truth truth, Consumer<String> onWrong) {
     this(port, campaigns, LongHistory::campaign, Optional.of(truth), onWrong);
   }
 
@@ -56,7 +59,7 @@ final class PacedTotalsClients {
       int port,
       int campaigns,
       IntFunction<String> names,
-      Optional<LongHistory> truth,
+      Optional<Truth> truth,
       Consumer<String> onWrong) {
     this.names = names;
     this.onWrong = onWrong;
@@ -139,22 +142,10 @@ final class PacedTotalsClients {
     Matcher error = ERROR.matcher(answer);
     if (error.find()) {
       refusals.merge(error.group(1), 1, Integer::sum);
-    } else if (truth.isPresent()) {
-      compare(campaign, answer, truth.get());
-    }
-  }
-
-  private void compare(int campaign, String answer, LongHistory history) {
-    Matcher range = TOTAL.matcher(answer);
-    long spend =
-        range.find()
-            ? history.spend(
-                campaign, Long.parseLong(range.group(1)), Long.parseLong(range.group(2)))
-            : -1;
-    String right =
-        "\"spend\":{\"estimate\":" + spend + ",\"low\":" + spend + ",\"high\":" + spend + "}";
-    if (!answer.contains(right) && wrong.incrementAndGet() <= MOST_SHOWN) {
-      onWrong.accept(names.apply(campaign) + " spent " + spend + ", but got " + answer);
+    } else if (truth.isPresent()
+        && !truth.get().isRight(campaign, answer)
+        && wrong.incrementAndGet() <= MOST_SHOWN) {
+      onWrong.accept(names.apply(campaign) + " got " + answer);
     }
   }
 }
