@@ -50,7 +50,8 @@ public final class FairRequestExecutor implements AutoCloseable {
 
   /** Workers for requests that are answered from memory. */
   public FairRequestExecutor() {
-    this("weir-api", 3, 8000);
+    this(
+        "weir-api", Math.max(3, Math.min(6, Runtime.getRuntime().availableProcessors() - 2)), 8000);
   }
 
   public FairRequestExecutor(String name, int threads, int mostQueued) {

@@ -7,7 +7,6 @@ import dev.weir.gateway.row.ShardResult;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.follow.BatchFollower;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -136,19 +135,14 @@ final class CommittedResultReader {
         record -> {
           long offset = record.offset();
           RecordKind.RECEIPT.numberIn(record).ifPresent(receipts::wereReadableBefore);
-          try {
-            if (wanted.test(offset)) {
-              RecordKind.WINDOW.numberIn(record).ifPresent(dueMs -> receipts.await(offset, dueMs));
-              parser.readUndecided(record);
-            }
-          } catch (IOException e) {
-            // The exception is left out because it quotes the record, which may be confidential.
-            warn(offset, shard, "is not a result");
+          if (wanted.test(offset)) {
+            RecordKind.WINDOW.numberIn(record).ifPresent(dueMs -> receipts.await(offset, dueMs));
+            parser.readSoon(record, () -> warn(offset, shard, "is not a result"));
           }
         });
   }
 
-  private void warn(long offset, int shard, String trouble) {
+  private synchronized void warn(long offset, int shard, String trouble) {
     if (BatchFollower.nowMs() >= warnAtMs) {
       warnAtMs = BatchFollower.nowMs() + WARN_EVERY_MS;
       LOG.warn(

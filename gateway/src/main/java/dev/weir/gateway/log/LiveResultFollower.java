@@ -62,6 +62,7 @@ final class LiveResultFollower implements AutoCloseable {
 
   private volatile RetryingThread recounts;
   private volatile SnapshotSaver saver;
+  private volatile long lastWindowAtMs;
 
   // The last times at which the store had every committed result, and at which the gateway had
   // read to the end of a log whose leaders still led.
@@ -74,7 +75,6 @@ final class LiveResultFollower implements AutoCloseable {
   private Start start;
   private CommittedResultReader resultReader;
   private long[] positions;
-  private long lastWindowAtMs;
   private long firstAtEndMs;
   private boolean hasCaughtUp;
 
@@ -127,6 +127,7 @@ final class LiveResultFollower implements AutoCloseable {
     store.readOldRowsFrom(new KafkaEvictedRowReader(kafka, store.shards(), readers));
     store.archive().readFrom(rollups);
     following.start();
+    run("weir-merges", RetryingThread.undying(this::tidy));
   }
 
   /** Whether the store was lately seen to hold the end of the results topic. */
@@ -150,7 +151,7 @@ final class LiveResultFollower implements AutoCloseable {
         start =
             new Start(new OffsetsByTime(admin, topics.results(), store.shards()), store, restored);
         positions = start.offsets.clone();
-        resultReader = readers.open(ResultTopic.RESULTS, positions, this::add);
+        resultReader = readers.urgent().open(ResultTopic.RESULTS, positions, this::add);
       }
     }
     try (BatchFollower results =
@@ -161,9 +162,16 @@ final class LiveResultFollower implements AutoCloseable {
         noteProgress(results);
 
         readers.catchUp();
-        if (BatchFollower.nowMs() - lastWindowAtMs > DELIVERY_MS) {
-          store.tidy();
-        }
+      }
+    }
+  }
+
+  /** A merge may take seconds, for which no result may wait. */
+  private void tidy() throws InterruptedException {
+    while (true) {
+      Thread.sleep(BatchFollower.WAIT_MS);
+      if (BatchFollower.nowMs() - lastWindowAtMs > DELIVERY_MS) {
+        store.tidy();
       }
     }
   }

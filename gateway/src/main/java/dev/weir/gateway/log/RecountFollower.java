@@ -195,6 +195,10 @@ final class RecountFollower implements RetryingThread.Work {
         && resultsCompleteAsOfMs.getAsLong() <= seenMs) {
       Thread.sleep(PAUSE_MS);
     }
+    // Amid a window, a recount would leave totals without their quarter's sums until its end.
+    while (store.ready() && store.isAmidWindow() && BatchFollower.nowMs() < seenMs + IDLE_MS) {
+      Thread.sleep(PAUSE_MS);
+    }
     OldData.addRecount(store, recount);
   }
 }

@@ -25,13 +25,18 @@ final class ResultReaderFactory {
   private final ResultStore store;
   private final JobHistoryFollower history;
   private final ShardResultParser.Wanted wanted;
+  private final boolean isUrgent;
 
   ResultReaderFactory(ResultStore store, JobHistoryFollower history) {
-    this(store, history, (query, positionMs, endMs) -> true);
+    this(store, history, (query, positionMs, endMs) -> true, false);
   }
 
   private ResultReaderFactory(
-      ResultStore store, JobHistoryFollower history, ShardResultParser.Wanted wanted) {
+      ResultStore store,
+      JobHistoryFollower history,
+      ShardResultParser.Wanted wanted,
+      boolean isUrgent) {
+    this.isUrgent = isUrgent;
     this.store = store;
     this.history = history;
     this.wanted = wanted;
@@ -42,13 +47,19 @@ final class ResultReaderFactory {
    * those that are wanted, if the job began in the past.
    */
   ResultReaderFactory wantingWindowsAfter(long timeMs) {
-    return new ResultReaderFactory(store, history, (query, positionMs, endMs) -> endMs > timeMs);
+    return new ResultReaderFactory(
+        store, history, (query, positionMs, endMs) -> endMs > timeMs, false);
   }
 
   /** Its readers may leave out all other windows. */
   ResultReaderFactory wanting(PastResults.Windows some) {
     return new ResultReaderFactory(
-        store, history, (query, positionMs, endMs) -> some.has(query, positionMs));
+        store, history, (query, positionMs, endMs) -> some.has(query, positionMs), false);
+  }
+
+  /** Its readers use every core, and more of the heap. There should be only one. */
+  ResultReaderFactory urgent() {
+    return new ResultReaderFactory(store, history, wanted, true);
   }
 
   CommittedResultReader open(
@@ -75,6 +86,8 @@ final class ResultReaderFactory {
             job ->
                 new ShardResultParser(job, version, topic, shard, store.room().disk())
                     .limitedTo(mostBytes)
+                    .helped(isUrgent)
+                    .sortingIn(store.room().heapBytes() / (isUrgent ? 4 : 16) / store.shards())
                     .onTooLarge(store.archive()::noteLoss)
                     .wanting(wanted));
   }

@@ -1,12 +1,12 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
-import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardResultParser {
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardResultParser.class);
+
+  /** About what a record takes besides its value and its block. */
+  private static final int RECORD_BYTES = 512;
 
   /** Where a query's group fields and measures are among the job's. */
   private static final class Shape {
@@ -86,6 +89,9 @@ public final class ShardResultParser {
   private final Map<String, Begun> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private Optional<CommitLabel> lastLabel = Optional.empty();
+  private final WorkInOrder work = new WorkInOrder();
+  private boolean isHelped;
+  private long sortingBytes;
   private long lastTornOffset = -1;
   private long mostBytes = Long.MAX_VALUE;
   private Runnable onTooLarge = () -> {};
@@ -139,6 +145,18 @@ public final class ShardResultParser {
     return this;
   }
 
+  /** Lets it hold so much of the heap, in which to sort a result's rows. */
+  ShardResultParser sortingIn(long bytes) {
+    sortingBytes = bytes;
+    return this;
+  }
+
+  /** Lets other threads read its large records. Whatever asks about those waits for them. */
+  ShardResultParser helped(boolean isAllowed) {
+    isHelped = isAllowed;
+    return this;
+  }
+
   /** Sets what to do whenever it passes over a result for its size. */
   ShardResultParser onTooLarge(Runnable action) {
     onTooLarge = action;
@@ -188,6 +206,21 @@ public final class ShardResultParser {
     read(record);
   }
 
+  /** The same, but perhaps on another thread, which then also tells of junk. */
+  void readSoon(ConsumerRecord<byte[], byte[]> record, Runnable onJunk) {
+    int blockBytes = BlockHeader.blockIn(record.headers()).map(ByteBuffer::remaining).orElse(0);
+    work.add(
+        isHelped ? RECORD_BYTES + Math.max(0, record.serializedValueSize()) + blockBytes : 0,
+        () -> {
+          try {
+            readUndecided(record);
+          } catch (IOException junk) {
+            // The exception is left out because it quotes the record, which may be confidential.
+            onJunk.run();
+          }
+        });
+  }
+
   private void addBlock(ResultBlock block, long offset) throws IOException {
     String query = block.heading().query();
     if (!queries.containsKey(query) || !wants(query, block.heading().endMs())) {
@@ -209,26 +242,15 @@ public final class ShardResultParser {
   }
 
   private void addRows(Shape shape, ResultBlock.Rows from, ShardRows.Builder to) {
-    ResultRows columns = from.columns();
-    List<List<String>> reasons = from.reasonsByFlagCode();
+    GroupNames names = from.columns().names();
     boolean isText = shape.groupFields.stream().allMatch(Field::isText);
-    for (int row = 0; row < columns.size() && to.bytes() <= mostBytes; row++) {
-      for (int m = 0; m < columns.measures(); m++) {
-        double high =
-            Double.isNaN(columns.high(row, m)) ? Double.POSITIVE_INFINITY : columns.high(row, m);
-        var bound = new ServedBound(columns.estimate(row, m), columns.low(row, m), high);
-        if (columns.sketch(row, m) == null) {
-          to.setMeasure(m, bound, columns.standardError(row, m), columns.replicates(row, m));
-        } else {
-          to.setMeasure(m, bound, columns.sketch(row, m).bytes());
-        }
-      }
-      byte[] name = isText ? SortableName.respell(columns.names(), row) : null;
-      to.add(
-          name != null ? name : spell(shape, columns.names().values(row)),
-          columns.flags(row).basis(),
-          from.uncertain().get(row),
-          reasons.get(columns.flagCode(row)));
+    if (to.bytes() <= mostBytes) {
+      to.addAll(
+          from,
+          row -> {
+            byte[] name = isText ? SortableName.respell(names, row) : null;
+            return name != null ? name : spell(shape, names.values(row));
+          });
     }
   }
 
@@ -266,6 +288,7 @@ public final class ShardResultParser {
 
   /** Gives the results read since the last call, which the log committed at a time. */
   public List<ShardResult> commit(long committedMs) {
+    work.await();
     List<ShardResult> results =
         uncommitted.stream()
             .map(
@@ -285,6 +308,7 @@ public final class ShardResultParser {
 
   /** Whether it has an uncommitted result of the same query as another, at an earlier offset. */
   boolean precedes(ShardResult other) {
+    work.await();
     return uncommitted.stream()
         .filter(own -> own.summary.query().equals(other.query()))
         .anyMatch(own -> own.location.lastOffset() < other.offset());
@@ -292,11 +316,13 @@ public final class ShardResultParser {
 
   /** Whether every record read so far has been given out in a result. */
   boolean isIdle() {
+    work.await();
     return uncommitted.isEmpty() && rowsByQuery.isEmpty();
   }
 
   /** The offset of the last result left out because reading began among its rows, or -1. */
   long lastTornOffset() {
+    work.await();
     return lastTornOffset;
   }
 
@@ -307,7 +333,8 @@ public final class ShardResultParser {
 
   private ShardRows.Builder noRows(String query) {
     Shape shape = queries.get(query);
-    return new ShardRows.Builder(shape.fields.length, shape.measures.length, shape.ordered, disk);
+    return new ShardRows.Builder(
+        shape.fields.length, shape.measures.length, shape.ordered, disk, sortingBytes);
   }
 
   private void addRow(Shape shape, ShardRows.Builder rows) {

@@ -23,6 +23,7 @@ final class SnapshotSaver implements RetryingThread.Work {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSaver.class);
   private static final long WORTH_SAVING_MS = 60_000;
   private static final long LOOK_EVERY_MS = 30_000;
+  private static final long WAIT_FOR_RECOUNTS_MS = 5 * 60_000;
 
   /** It looks at random times, so that gateways seldom all write the same thing. */
   private static final long MOST_PAUSE_MS = 4000;
@@ -46,7 +47,7 @@ final class SnapshotSaver implements RetryingThread.Work {
 
   private Sighting sighting = new Sighting(0, 0);
   private long dueVersion;
-  private long dueAtMs;
+  private long dueAtMs = BatchFollower.nowMs();
 
   /**
    * Takes the log's clock.
@@ -78,7 +79,7 @@ final class SnapshotSaver implements RetryingThread.Work {
         TimeUnit.MILLISECONDS)) {
       writer.advanceTo(clock.getAsLong());
       try (rollups) {
-        if (store.ready() && (store.revision() >= dueVersion || BatchFollower.nowMs() >= dueAtMs)) {
+        if (store.ready() && isDue()) {
           saveAll();
         } else if (!store.ready() && writer.hasOldQuarters()) {
           saveQuarters();
@@ -91,6 +92,13 @@ final class SnapshotSaver implements RetryingThread.Work {
     } finally {
       finished.countDown();
     }
+  }
+
+  /** Large sums that recounts will soon replace are not worth their gigabytes, for a while. */
+  private boolean isDue() {
+    long nowMs = BatchFollower.nowMs();
+    return (store.revision() >= dueVersion || nowMs >= dueAtMs)
+        && (nowMs >= dueAtMs + WAIT_FOR_RECOUNTS_MS || !store.awaitsRecounts());
   }
 
   /** For another thread. Has it save the periods in progress too, and waits a while for that. */

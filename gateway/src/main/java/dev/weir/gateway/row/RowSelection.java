@@ -2,6 +2,7 @@ package dev.weir.gateway.row;
 
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.SortableName;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,6 +10,8 @@ import java.util.stream.IntStream;
 public final class RowSelection {
 
   public static final RowSelection ALL = new RowSelection(GroupFilter.ALL);
+
+  private static final int[] NO_ROWS = {};
 
   private final GroupFilter filter;
 
@@ -34,25 +37,47 @@ public final class RowSelection {
             .orElse(null);
   }
 
-  /** In order. A filter on the first group field is a search, not a scan. */
+  /** Whether its rows are found by a search, as those of a filter on the first group field are. */
+  public boolean isSearch() {
+    return prefixes != null;
+  }
+
+  /** In order. */
   public IntStream rowsOf(ColumnarTable table) {
-    int from = fromName == null ? 0 : table.firstFrom(fromName);
-    int to = toName == null ? table.size() : table.firstFrom(toName);
-    IntStream rows = prefixes == null ? IntStream.range(from, to) : search(table, from, to);
-    return filter.restrictedPositions() == (prefixes == null ? 0 : 1)
+    IntStream rows =
+        isSearch() ? IntStream.of(search(table)) : IntStream.range(from(table), to(table));
+    return filter.restrictedPositions() == (isSearch() ? 1 : 0)
         ? rows
         : rows.filter(row -> filter.test(new GroupKeyValues(table.values(row))));
   }
 
-  private IntStream search(ColumnarTable table, int from, int to) {
-    IntStream.Builder rows = IntStream.builder();
-    int row = from;
+  /** The same, all at once. */
+  public int[] select(ColumnarTable table) {
+    return isSearch() && filter.restrictedPositions() == 1
+        ? search(table)
+        : rowsOf(table).toArray();
+  }
+
+  private int from(ColumnarTable table) {
+    return fromName == null ? 0 : table.firstFrom(fromName);
+  }
+
+  private int to(ColumnarTable table) {
+    return toName == null ? table.size() : table.firstFrom(toName);
+  }
+
+  private int[] search(ColumnarTable table) {
+    int[] rows = NO_ROWS;
+    int count = 0;
+    int row = from(table);
+    int to = to(table);
     for (byte[] prefix : prefixes) {
       row = table.nextFrom(prefix, row, prefixes.size());
       for (; row < to && table.nameBeginsWith(row, prefix); row++) {
-        rows.add(row);
+        rows = count < rows.length ? rows : Arrays.copyOf(rows, 2 * count + 1);
+        rows[count++] = row;
       }
     }
-    return rows.build();
+    return count == rows.length ? rows : Arrays.copyOf(rows, count);
   }
 }

@@ -1,17 +1,24 @@
 package dev.weir.gateway.row;
 
+import dev.weir.core.estimate.SketchBytes;
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.merge.ResultRows;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sketch.Sketch;
+import dev.weir.engine.block.ResultBlock;
 import dev.weir.gateway.table.Blobs;
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.TableSorter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** The rows of one shard's result for one query and window. Immutable. */
@@ -69,7 +76,7 @@ public final class ShardRows {
   }
 
   public int[] select(GroupFilter filter) {
-    return new RowSelection(filter).rowsOf(table).toArray();
+    return new RowSelection(filter).select(table);
   }
 
   /** The same rows, in the query's order if it has one. */
@@ -167,7 +174,7 @@ public final class ShardRows {
     private final List<List<String>> reasons = new ArrayList<>();
     private final boolean ordered;
     private final double[] widest;
-    private double[] cells;
+    private final double[] cells;
     private boolean anyExtrapolated;
     private boolean anyInexact;
     private int offTarget;
@@ -176,12 +183,19 @@ public final class ShardRows {
 
     /** If {@code ordered}, it remembers the order in which rows are added. */
     public Builder(int fields, int measures, boolean ordered, DiskCache disk) {
+      this(fields, measures, ordered, disk, 0);
+    }
+
+    /** One that may hold so much of the heap, and so need not sort in runs. */
+    public Builder(int fields, int measures, boolean ordered, DiskCache disk, long heapBytes) {
       this.ordered = ordered;
       this.disk = disk;
       widest = new double[measures];
       sketches = new Blobs.Appender(disk.forPagesOf(DiskCache.Lifetime.AN_HOUR));
       cells = new double[FIRST_MEASURE + PER_MEASURE * measures];
-      rows = new TableSorter(fields, cells.length, disk.forPagesOf(DiskCache.Lifetime.SECONDS));
+      rows =
+          new TableSorter(
+              fields, cells.length, disk.forPagesOf(DiskCache.Lifetime.SECONDS), heapBytes);
     }
 
     /** About the room that its rows take. */
@@ -200,11 +214,15 @@ public final class ShardRows {
 
     /** The same for a measure that comes with its sketch. */
     public void setMeasure(int measure, ServedBound bound, byte[] sketch) {
-      setCells(measure, bound, Double.NaN, sketches.add(sketch));
+      setCells(measure, bound, Double.NaN, handleOf(measure, sketch));
+    }
+
+    private double handleOf(int measure, byte[] sketch) {
       bytes += sketch.length;
       if (!Sketch.isComplete(sketch)) {
         noteWidth(measure, 1); // An open bound need not open a total of sketches.
       }
+      return sketches.add(sketch);
     }
 
     private void setCells(int measure, ServedBound bound, double standardError, double last) {
@@ -223,22 +241,109 @@ public final class ShardRows {
 
     /** Adds the row, under a {@link SortableName}. */
     public void add(byte[] name, Basis basis, boolean isUncertain, List<String> rowReasons) {
-      if (!reasons.contains(rowReasons)) {
-        reasons.add(List.copyOf(rowReasons));
-      }
-      cells[REASONS] = reasons.indexOf(rowReasons);
+      cells[REASONS] = noteFlags(basis, rowReasons, 1);
       cells[BASIS] = basis == null ? -1 : BASES.indexOf(basis);
       cells[UNCERTAIN] = isUncertain ? 1 : 0;
       cells[PLACE] = ordered ? added++ : 0;
       rows.add(name, cells);
-      cells = new double[cells.length];
       bytes += BYTES_PER_ROW + name.length;
       anyInexact |= isUncertain;
+    }
+
+    /** Counts some rows, and gives the number of their reasons. */
+    private int noteFlags(Basis basis, List<String> rowReasons, int count) {
+      if (!reasons.contains(rowReasons)) {
+        reasons.add(List.copyOf(rowReasons));
+      }
       anyExtrapolated |= basis == Basis.EXTRAPOLATED;
       offTarget +=
           Collections.frequency(rowReasons, ShortfallCause.INVALID_INPUT.code()) < rowReasons.size()
-              ? 1
+              ? count
               : 0;
+      return reasons.indexOf(rowReasons);
+    }
+
+    /** Adds all of a block's rows, and keeps their columns. */
+    public void addAll(ResultBlock.Rows block, IntFunction<byte[]> nameOfRow) {
+      ResultRows from = block.columns();
+      if (from.isEmpty()) {
+        return;
+      }
+      double[][] columns = new double[cells.length][];
+      putFlags(block, columns);
+      BitSet uncertain = block.uncertain();
+      columns[UNCERTAIN] = column(from, !uncertain.isEmpty(), row -> uncertain.get(row) ? 1 : 0);
+      columns[PLACE] = column(from, ordered, row -> ordered ? added++ : 0);
+      anyInexact |= !uncertain.get(0, from.size()).isEmpty();
+      for (int measure = 0; measure < widest.length; measure++) {
+        System.arraycopy(
+            columnsOf(from, measure),
+            0,
+            columns,
+            FIRST_MEASURE + PER_MEASURE * measure,
+            PER_MEASURE);
+      }
+      rows.addAll(from.size(), nameOfRow, columns);
+      bytes += (long) BYTES_PER_ROW * from.size() + from.names().start(from.size());
+    }
+
+    private static double[] column(ResultRows from, boolean varies, IntToDoubleFunction ofRow) {
+      double[] values = new double[varies ? from.size() : 1];
+      Arrays.setAll(values, ofRow);
+      return values;
+    }
+
+    private void putFlags(ResultBlock.Rows block, double[][] columns) {
+      ResultRows from = block.columns();
+      List<List<String>> reasonsByCode = block.reasonsByFlagCode();
+      int[] counts = new int[reasonsByCode.size()];
+      for (int row = 0; row < from.size(); row++) {
+        counts[from.flagCode(row)]++;
+      }
+      int[] numbers = new int[counts.length];
+      int[] bases = new int[counts.length];
+      for (int code = 0; code < counts.length; code++) {
+        Basis basis = from.distinctFlags().get(code).basis();
+        numbers[code] =
+            counts[code] == 0 ? 0 : noteFlags(basis, reasonsByCode.get(code), counts[code]);
+        bases[code] = BASES.indexOf(basis);
+      }
+      columns[REASONS] = column(from, counts.length > 1, row -> numbers[from.flagCode(row)]);
+      columns[BASIS] = column(from, counts.length > 1, row -> bases[from.flagCode(row)]);
+    }
+
+    private double[][] columnsOf(ResultRows from, int measure) {
+      double[][] parts = from.columns(measure);
+      double[] stated = parts[2];
+      for (int row = 0; row < from.size(); row++) {
+        if (Double.isNaN(stated[row])) {
+          parts[2] = parts[2] == stated ? stated.clone() : parts[2];
+          parts[2][row] = Double.POSITIVE_INFINITY;
+        }
+        var bound = new ServedBound(parts[0][row], parts[1][row], parts[2][row]);
+        if (!bound.isExact() && from.sketch(row, measure) == null) {
+          noteWidth(measure, bound.width());
+        }
+      }
+      if (from.hasSketches(measure)) {
+        IntFunction<SketchBytes> sketch = row -> from.sketch(row, measure);
+        parts[3] =
+            column(
+                from,
+                true,
+                row -> sketch.apply(row) == null ? from.standardError(row, measure) : Double.NaN);
+        parts[4] =
+            column(
+                from,
+                true,
+                row ->
+                    sketch.apply(row) == null
+                        ? from.replicates(row, measure)
+                        : handleOf(measure, sketch.apply(row).bytes()));
+      } else if (!from.hasStandardErrors(measure)) {
+        parts[3] = parts[4] = new double[] {Double.NaN};
+      }
+      return parts;
     }
 
     public ShardRows build() {

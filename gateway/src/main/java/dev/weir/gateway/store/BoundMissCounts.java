@@ -9,8 +9,10 @@ import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.ShardRows;
 import dev.weir.gateway.store.CoverageAudit.Slice;
+import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.totals.TotalsRules;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -49,35 +51,45 @@ final class BoundMissCounts {
   static BoundMissCounts of(Query query, ShardResult result, ShardResult recount) {
     BoundMissCounts checks =
         new BoundMissCounts(BASES.size() + query.columns().size() * SLICES.size());
+    int[] pairs = pairUp(result.rows().table(), recount.rows().table());
     for (int measure = 0; measure < query.columns().size(); measure++) {
-      checks.compare(query, measure, result, recount);
+      checks.compare(query, measure, result, recount, pairs);
     }
     return checks;
   }
 
-  /** Both have their rows in the order of their groups, so one pass pairs them. */
-  private void compare(Query query, int index, ShardResult result, ShardResult recount) {
+  /** For each row, the recount's row or -1. Both are in the order of their groups. */
+  private static int[] pairUp(ColumnarTable claims, ColumnarTable truths) {
+    int[] pairs = new int[claims.size()];
+    for (int claim = 0, truth = 0; claim < pairs.length; claim++) {
+      byte[] name = claims.name(claim);
+      truth = truths.nextFrom(name, truth, pairs.length);
+      pairs[claim] = truths.nameBeginsWith(truth, name) ? truth++ : -1;
+    }
+    return pairs;
+  }
+
+  private void compare(
+      Query query, int index, ShardResult result, ShardResult recount, int[] pairs) {
     ResultColumn measure = query.columns().get(index);
     boolean isRatio = !measure.isAdditive(); // So are extremes and computed columns judged.
-    ShardRows claims = result.rows();
     ShardRows truths = recount.rows();
-    double largestUnlisted = 0;
-    int claim = 0;
-    int truth = 0;
-    while (claim < claims.size() || truth < truths.size()) {
-      int order =
-          claim == claims.size() || truth == truths.size()
-              ? (claim == claims.size() ? 1 : -1)
-              : claims.group(claim).compareTo(truths.group(truth));
-      if (order > 0) {
-        largestUnlisted = Math.max(largestUnlisted, truths.bound(truth++, index).orZero().low());
-      } else if (order < 0 && query.isSelective()) {
-        claim++; // The recount ruled this group out, and does not give its values.
-      } else {
-        ServedBound actual = order == 0 ? truths.bound(truth++, index) : ServedBound.UNDEFINED;
-        checkRow(result, claim++, index, isRatio ? actual : actual.orZero(), isRatio);
+    BitSet unlisted = new BitSet();
+    unlisted.set(0, truths.size());
+    for (int claim = 0; claim < pairs.length; claim++) {
+      ServedBound actual = ServedBound.UNDEFINED;
+      if (pairs[claim] >= 0) {
+        actual = truths.bound(pairs[claim], index);
+        unlisted.clear(pairs[claim]);
+      } else if (query.isSelective()) {
+        continue; // The recount ruled this group out, and does not give its values.
       }
+      checkRow(result, claim, index, isRatio ? actual : actual.orZero(), isRatio);
     }
+    double largestUnlisted =
+        unlisted.stream()
+            .mapToDouble(row -> truths.bound(row, index).orZero().low())
+            .reduce(0, Math::max);
     if (!isRatio && !query.isSelective()) {
       Basis basis = result.summary().hasUnseen() ? Basis.EXTRAPOLATED : Basis.SAMPLED;
       double ceiling = result.summary().eachUnlisted(measure.name());

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +47,11 @@ final class DaySums {
   /** Null unless the newest period's shards end at different windows. Then it is as before that. */
   private QuarterHourSums lastEven;
 
+  /** Whether that has tables of its own, since the period has been merged or recounted. */
+  private boolean isLastEvenApart;
+
   private long bytes;
+  private long windowBytes;
   private long entries;
   private long nowMs;
 
@@ -74,9 +79,11 @@ final class DaySums {
     if (sums.entry(result.positionMs()).isEmpty()) {
       long startMs = sums.key().periodMs();
       QuarterHourSums before = period(startMs);
+      boolean wasApart = isLastEvenApart;
       put(sums.plus(result));
       if (startMs == newestMs) {
         lastEven = period(startMs).endsEvenly() ? null : before.endsEvenly() ? before : lastEven;
+        isLastEvenApart = wasApart && lastEven != null && !before.endsEvenly();
       }
     }
   }
@@ -172,9 +179,11 @@ final class DaySums {
 
   private void replace(long startMs, QuarterHourSums period) {
     forget(startMs);
+    isLastEvenApart |= lastEven != null && startMs == newestMs;
     if (period.entries() > 0) {
       byStart.put(startMs, period);
       bytes += period.bytes();
+      windowBytes += period.windowBytes();
       entries += period.entries();
     }
   }
@@ -183,6 +192,7 @@ final class DaySums {
     QuarterHourSums period = byStart.remove(startMs);
     if (period != null) {
       bytes -= period.bytes();
+      windowBytes -= period.windowBytes();
       entries -= period.entries();
     }
   }
@@ -297,6 +307,7 @@ final class DaySums {
                     period(startMs).shards().stream().anyMatch(ShardQuarterHourSums::hasSums))
             .min(Comparator.comparing(startMs -> isUnsaved(period(startMs))));
     chosenMs.ifPresent(startMs -> replace(startMs, period(startMs).withoutSums()));
+    lastEven = chosenMs.equals(Optional.of(newestMs)) ? null : lastEven;
     return chosenMs.isPresent();
   }
 
@@ -304,7 +315,38 @@ final class DaySums {
     return bytes;
   }
 
-  /** The part of that which is in the heap even if its tables are not. */
+  /**
+   * What it holds besides, for now: unmerged windows, and the sums as they were before the last.
+   */
+  long passingBytes() {
+    return windowBytes
+        + (isLastEvenApart && lastEven != null ? lastEven.bytes() + lastEven.windowBytes() : 0);
+  }
+
+  /** Whether only some shards have published the newest window. */
+  boolean endsUnevenly() {
+    return lastEven != null;
+  }
+
+  /** Lets go of the sums before that window, if that frees anything. Totals then take longer. */
+  boolean forgetLastEven() {
+    boolean frees = isLastEvenApart && lastEven != null;
+    lastEven = frees ? null : lastEven;
+    return frees;
+  }
+
+  /** Which of some sums' rollups are worth merging now. */
+  Predicate<Rollup> dueIn(ShardQuarterHourSums sums) {
+    boolean isRecent = sums.key().periodMs() >= newestMs - QuarterHourSums.LENGTH_MS;
+    return rollup -> !(isRecent && rollup.awaitsRecounts());
+  }
+
+  /** Some sums as they are now. */
+  ShardQuarterHourSums sums(ShardQuarterHourSums.Key key) {
+    return period(key.periodMs()).shards().get(key.shard());
+  }
+
+  /** The part of its {@link #bytes} which is in the heap even if its tables are not. */
   long heapBytes() {
     return entries * WindowIndexEntry.BYTES;
   }

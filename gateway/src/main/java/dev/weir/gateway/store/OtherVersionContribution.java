@@ -4,6 +4,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sketch.Sketch;
+import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.RowSelection;
 import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.table.ColumnarTable;
@@ -173,6 +174,16 @@ final class OtherVersionContribution implements ShardContribution {
   @Override
   public ColumnarTable table() {
     return piece.table();
+  }
+
+  @Override
+  public int[] select(RowSelection selection) {
+    return piece.select(selection);
+  }
+
+  @Override
+  public GroupKeyValues group(int row) {
+    return piece.group(row);
   }
 
   @Override

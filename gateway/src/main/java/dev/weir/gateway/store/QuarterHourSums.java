@@ -158,6 +158,10 @@ final class QuarterHourSums {
     return counts;
   }
 
+  long windowBytes() {
+    return shards.stream().mapToLong(ShardQuarterHourSums::windowBytes).sum();
+  }
+
   long bytes() {
     return shards.stream().mapToLong(ShardQuarterHourSums::bytes).sum();
   }

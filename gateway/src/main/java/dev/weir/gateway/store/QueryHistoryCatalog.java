@@ -223,9 +223,21 @@ final class QueryHistoryCatalog {
     return all().stream().mapToLong(QueryResultHistory::bytes).sum();
   }
 
+  /** A window that is not merged yet counts here too, even while it also counts as a result. */
+  long passingBytes() {
+    return all().stream().mapToLong(history -> history.periods().passingBytes()).sum();
+  }
+
+  boolean outgrows(StoreRoom room) {
+    return bytes() + passingBytes() > room.dayBytes();
+  }
+
   /** Evicts from the heaviest histories until all fit in a budget, or none can shrink further. */
   void shrinkTo(StoreRoom room) {
     shrinkWhile(() -> bytes() > room.dayBytes(), QueryResultHistory::shrink);
+    shrinkWhile(
+        () -> outgrows(room),
+        history -> history.forgetOldestResult() || history.periods().forgetLastEven());
     shrinkWhile(
         () -> all().stream().mapToLong(QueryResultHistory::heapBytes).sum() > room.heapBytes(),
         QueryResultHistory::forgetOldestResult);

@@ -35,6 +35,9 @@ final class QueryResultHistory {
   /** What is known of one result, apart from its table. */
   private static final int RESULT_HEAP_BYTES = 2048;
 
+  /** A table on disk has a guide to its names, and an object for each page. */
+  private static final int TABLE_BYTES_PER_HEAP_BYTE = 256;
+
   private final Job job;
   private final int jobVersion;
   private final Query query;
@@ -349,7 +352,9 @@ final class QueryResultHistory {
 
   /** What it takes of the heap even if its tables are on disk. */
   long heapBytes() {
-    return periods.heapBytes() + RESULT_HEAP_BYTES * byOffset.stream().mapToLong(Map::size).sum();
+    return periods.heapBytes()
+        + rowBytes / TABLE_BYTES_PER_HEAP_BYTE
+        + RESULT_HEAP_BYTES * byOffset.stream().mapToLong(Map::size).sum();
   }
 
   Optional<WindowResult> latest() {

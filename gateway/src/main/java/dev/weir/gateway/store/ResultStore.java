@@ -25,6 +25,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -185,11 +188,24 @@ public final class ResultStore {
    */
   public boolean add(ShardResult result) {
     boolean completed = addUnmerged(result);
-    ShardQuarterHourSums sums = sumsOf(result);
-    if (sums.unmergedTerms() > MOST_UNMERGED_TERMS) {
-      merge(sums);
-    }
+    limitUnmerged(result);
     return completed;
+  }
+
+  /** Merges what cannot wait until the store is tidied, for its number or for its size. */
+  private void limitUnmerged(ShardResult added) {
+    ShardQuarterHourSums sums = sumsOf(added);
+    if (sums.unmergedTerms() > MOST_UNMERGED_TERMS) {
+      merge(sums, rollup -> true);
+    }
+    if (outgrowsRoom()) {
+      mergeAll(this::dueIn, this::outgrowsRoom);
+      mergeAll(any -> rollup -> true, this::outgrowsRoom);
+    }
+  }
+
+  private synchronized boolean outgrowsRoom() {
+    return catalog.outgrows(room);
   }
 
   /** The same for a result that is too old for anything but totals. Says whether it was new. */
@@ -204,7 +220,7 @@ public final class ResultStore {
       changed();
     }
     // Its rows count against no budget until they are merged.
-    merge(sumsOf(result));
+    merge(sumsOf(result), rollup -> true);
     return true;
   }
 
@@ -267,9 +283,9 @@ public final class ResultStore {
       before.forEach((recount, sums) -> needed.addAll(sums.neededFor(recount)));
       Map<ResultLocation, ShardResult> rows = new HashMap<>();
       rows(history, needed).forEach(result -> rows.put(result.location(), result));
-      before.forEach(
-          (recount, sums) -> changes.put(recount, sums.recounted(recount, rows).merged(room)));
+      before.forEach((recount, sums) -> changes.put(recount, sums.recounted(recount, rows)));
     } while (!finishRecount(shardsOfWindow, changes));
+    changes.keySet().forEach(this::limitUnmerged);
   }
 
   private synchronized void followMove(ShardResult recount) {
@@ -427,7 +443,7 @@ public final class ResultStore {
 
   /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
   public void tidy() {
-    unmerged().forEach(this::merge);
+    mergeAll(this::dueIn, () -> true);
     room.disk().reclaim(usedBytes());
   }
 
@@ -437,16 +453,51 @@ public final class ResultStore {
         .toList();
   }
 
-  private void merge(ShardQuarterHourSums sums) {
-    ShardQuarterHourSums merged = sums.merged(room);
+  /**
+   * Whether it has put off merging some large, inexact windows. They would be dear to save, too.
+   */
+  public synchronized boolean awaitsRecounts() {
+    return unmerged().stream().anyMatch(sums -> sums.hasUnmerged(dueIn(sums).negate()));
+  }
+
+  /** Whether only some shards have published some query's newest window. */
+  public synchronized boolean isAmidWindow() {
+    return catalog.all().stream().anyMatch(history -> history.periods().endsUnevenly());
+  }
+
+  private synchronized DaySums periodsOf(ShardQuarterHourSums sums) {
+    return catalog.history(sums.key().query()).orElseThrow().periods();
+  }
+
+  private synchronized Predicate<Rollup> dueIn(ShardQuarterHourSums sums) {
+    return periodsOf(sums).dueIn(sums);
+  }
+
+  /** It takes each shard's sums as they are by its turn, and holds no older ones meanwhile. */
+  private void mergeAll(
+      Function<ShardQuarterHourSums, Predicate<Rollup>> due, BooleanSupplier isWanted) {
+    for (var key : unmerged().stream().map(ShardQuarterHourSums::key).toList()) {
+      ShardQuarterHourSums sums = sumsOf(key);
+      if (sums.hasUnmerged(due.apply(sums)) && isWanted.getAsBoolean()) {
+        merge(sums, due.apply(sums));
+      }
+    }
+  }
+
+  private synchronized ShardQuarterHourSums sumsOf(ShardQuarterHourSums.Key key) {
+    return catalog.history(key.query()).orElseThrow().periods().sums(key);
+  }
+
+  private void merge(ShardQuarterHourSums sums, Predicate<Rollup> isDue) {
+    ShardQuarterHourSums merged = sums.merged(room, room.largestRollupBytes(), isDue);
     synchronized (this) {
-      catalog.history(sums.key().query()).orElseThrow().periods().swap(sums, merged);
+      periodsOf(sums).swap(sums, merged);
       changed();
     }
   }
 
   private synchronized long usedBytes() {
-    return catalog.bytes() + cache.bytes() + archive.bytes() + catalog.runs().bytes();
+    return bytes() + cache.bytes() + archive.bytes() + catalog.runs().bytes();
   }
 
   private void changed() {
@@ -488,7 +539,7 @@ public final class ResultStore {
   }
 
   public synchronized long bytes() {
-    return catalog.bytes();
+    return catalog.bytes() + catalog.passingBytes();
   }
 
   /** The newest window that every shard has published. */

@@ -32,6 +32,11 @@ import java.util.function.IntFunction;
  * until then a total merges just the rows that it wants, with the same outcome.
  */
 final class Rollup implements ShardContribution {
+  /** With fewer, a merge takes only some milliseconds. */
+  static final int MANY_ROWS = 10_000;
+
+  /** Each costs every total a search. */
+  private static final int MOST_WAITING_TERMS = 8;
 
   /** Reads a table of some fields and columns. */
   interface TableReader {
@@ -137,8 +142,10 @@ final class Rollup implements ShardContribution {
   }
 
   @Override
-  public Rollup withRowsOf(RowSelection selection) {
-    return merged(selection, PageSpace.HEAP);
+  public ShardContribution withRowsOf(RowSelection selection) {
+    return selection.isSearch() && !unmerged.isEmpty() && !hasSketches()
+        ? new PickedRows(this, rules, selection)
+        : merged(selection, PageSpace.HEAP);
   }
 
   private Rollup merged(RowSelection selection, PageSpace space) {
@@ -366,7 +373,26 @@ final class Rollup implements ShardContribution {
     return heading.hasUnseen;
   }
 
-  /** Without the windows that are not merged yet, which count as results. */
+  /**
+   * Whether it is better left unmerged for now. An inexact row takes four times the room in a
+   * rollup that it does in its window, and a recount will probably soon replace it.
+   */
+  boolean awaitsRecounts() {
+    return certainty != Certainty.EXACT
+        && unmerged.size() <= MOST_WAITING_TERMS
+        && unmerged.stream().anyMatch(term -> term.table().size() >= MANY_ROWS);
+  }
+
+  /** Those of the windows that are not merged yet. */
+  long windowBytes() {
+    long bytes = 0;
+    for (ShardContribution term : unmerged) {
+      bytes += term instanceof Single window ? window.result().bytes() : 0;
+    }
+    return bytes;
+  }
+
+  /** Without its {@link #windowBytes}. */
   long bytes() {
     long bytes = tables.sums.bytes() + tables.replicates.bytes() + tables.extremes.bytes() + 256;
     bytes += tables.handles.bytes() + tables.sketches.bytes();

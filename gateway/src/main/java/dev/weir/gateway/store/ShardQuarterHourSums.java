@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * All that is kept of one query and shard for one {@link QuarterHourSums}: a {@link
@@ -51,6 +52,9 @@ public final class ShardQuarterHourSums {
 
   /** Empty if they were given up for lack of memory. */
   private final Map<Certainty, Rollup> rollups;
+
+  /** 0 until they are first asked for. */
+  private volatile long bytes;
 
   public ShardQuarterHourSums(TotalsRules totalling, int shard, long periodMs) {
     this(
@@ -114,17 +118,22 @@ public final class ShardQuarterHourSums {
   }
 
   /** The same with its rollups merged, or without them if they have grown too large to keep up. */
-  ShardQuarterHourSums merged(StoreRoom room) {
-    return merged(room, room.largestRollupBytes());
+  ShardQuarterHourSums merged(StoreRoom room, long mostBytes) {
+    return merged(room, mostBytes, rollup -> true);
   }
 
-  ShardQuarterHourSums merged(StoreRoom room, long mostBytes) {
+  /** Whether any rollup that passes a test has terms to merge. */
+  boolean hasUnmerged(Predicate<Rollup> test) {
+    return rollups.values().stream().anyMatch(its -> its.unmergedTerms() > 0 && test.test(its));
+  }
+
+  ShardQuarterHourSums merged(StoreRoom room, long mostBytes, Predicate<Rollup> isDue) {
     boolean isFull =
         (entries.size() + 1) * totalling.schedule().slideMs() > QuarterHourSums.LENGTH_MS;
     PageSpace space =
         room.disk().forPagesOf(isFull ? DiskCache.Lifetime.A_DAY : DiskCache.Lifetime.SECONDS);
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
-    sums.replaceAll((certainty, rollup) -> rollup.merged(space));
+    sums.replaceAll((certainty, rollup) -> isDue.test(rollup) ? rollup.merged(space) : rollup);
     var merged = new ShardQuarterHourSums(totalling, key, entries, sums);
     return merged.bytes() > mostBytes ? withoutSums() : merged;
   }
@@ -239,6 +248,13 @@ public final class ShardQuarterHourSums {
   }
 
   long bytes() {
+    if (bytes == 0) {
+      bytes = countBytes();
+    }
+    return bytes;
+  }
+
+  private long countBytes() {
     long entryBytes =
         entries.stream()
             .mapToLong(
@@ -248,6 +264,11 @@ public final class ShardQuarterHourSums {
                         + e.events().unused().owners().byGroup().bytes())
             .sum();
     return entryBytes + rollups.values().stream().mapToLong(Rollup::bytes).sum();
+  }
+
+  /** Those of the windows that it holds until it is merged. They are not among its own. */
+  long windowBytes() {
+    return rollups.values().stream().mapToLong(Rollup::windowBytes).sum();
   }
 
   public byte[] toBytes() {

@@ -18,23 +18,35 @@ public final class ColumnarTable {
 
   private final Page[] pages;
 
-  /** The first row of each page. Null if all but the last have {@link Page#ROWS}, as is usual. */
+  /** The first row of each page. Null if all but the last have 2^{@link #pageBits}, as is usual. */
   private final int[] firstRows;
+
+  private final int pageBits;
 
   private final int fields;
   private final int size;
   private final long bytes;
+
+  /** Null until it is first searched. */
+  private volatile NameGuide guide;
 
   ColumnarTable(List<Page> pages, int fields) {
     this.pages = pages.toArray(Page[]::new);
     this.fields = fields;
     size = pages.stream().mapToInt(Page::rows).sum();
     bytes = pages.stream().mapToLong(Page::size).sum();
-    firstRows = hasShortPage(pages) ? firstRowsOf(pages) : null;
+    int rowsPerPage = pages.size() < 2 ? Page.ROWS : Integer.highestOneBit(pages.get(0).rows());
+    pageBits = Integer.numberOfTrailingZeros(rowsPerPage);
+    firstRows = areEven(pages, rowsPerPage) ? null : firstRowsOf(pages);
   }
 
-  private static boolean hasShortPage(List<Page> pages) {
-    return pages.stream().limit(Math.max(0, pages.size() - 1)).anyMatch(p -> p.rows() < Page.ROWS);
+  private static boolean areEven(List<Page> pages, int rows) {
+    for (int at = 0; at < pages.size(); at++) {
+      if (at + 1 < pages.size() ? pages.get(at).rows() != rows : pages.get(at).rows() > rows) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static int[] firstRowsOf(List<Page> pages) {
@@ -57,14 +69,14 @@ public final class ColumnarTable {
 
   private int numberOfPage(int row) {
     if (firstRows == null) {
-      return row / Page.ROWS;
+      return row >> pageBits;
     }
     int found = Arrays.binarySearch(firstRows, row);
     return found < 0 ? -2 - found : found;
   }
 
   int placeInPage(int row) {
-    return firstRows == null ? row % Page.ROWS : row - firstRows[numberOfPage(row)];
+    return firstRows == null ? row & ((1 << pageBits) - 1) : row - firstRows[numberOfPage(row)];
   }
 
   /** Counting the row itself. */
@@ -98,14 +110,23 @@ public final class ColumnarTable {
 
   /** The first row whose name does not sort before some bytes, or else the number of rows. */
   public int firstFrom(byte[] name) {
-    return firstFrom(name, 0, size);
+    if (size < 4 * NameGuide.ROWS_PER_WORD) {
+      return firstFrom(name, 0, size);
+    }
+    if (guide == null) {
+      guide = new NameGuide(this);
+    }
+    return guide.firstFrom(name, this);
   }
 
   /**
-   * The same from a row on, for one of so many names that are looked for in order. The next name
-   * costs one comparison. Beyond it, the strides begin at the names' mean distance, and double.
+   * The same from a row on, for one of so many names that are looked for in order. If they lie
+   * close together, the strides begin at their mean distance, and double.
    */
   public int nextFrom(byte[] name, int row, int names) {
+    if (size / names > NameGuide.ROWS_PER_WORD) {
+      return Math.max(row, firstFrom(name));
+    }
     int low = row;
     int high = row;
     for (long stride = 1L + size / names;
@@ -121,7 +142,7 @@ public final class ColumnarTable {
     return pageOf(row).compareStart(placeInPage(row), name);
   }
 
-  private int firstFrom(byte[] name, int low, int high) {
+  int firstFrom(byte[] name, int low, int high) {
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (compareStart(middle, name) < 0) {

@@ -100,6 +100,11 @@ public final class DiskCache {
     private ByteBuffer mapped = ByteBuffer.allocate(0);
     private int used;
 
+    @Override
+    public boolean isMapped() {
+      return roomBytes() > 0;
+    }
+
     /** It writes through the file, where a full disk is an exception and not a signal. */
     @Override
     public synchronized ByteBuffer keep(byte[] page) {

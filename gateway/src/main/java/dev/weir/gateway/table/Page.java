@@ -237,7 +237,7 @@ final class Page {
   }
 
   /** Keeps so many of a word's first bytes. */
-  private static long maskOf(int count) {
+  static long maskOf(int count) {
     return count <= 0 ? 0 : -1L << (Byte.SIZE * Math.max(0, Long.BYTES - count));
   }
 

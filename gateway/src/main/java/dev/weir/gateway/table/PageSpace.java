@@ -9,4 +9,9 @@ public interface PageSpace {
 
   /** Gives a buffer with exactly these bytes. The caller must not change either. */
   ByteBuffer keep(byte[] page);
+
+  /** Whether the next page will be outside the heap, where its size does not matter. */
+  default boolean isMapped() {
+    return false;
+  }
 }

@@ -27,6 +27,11 @@ public interface ShardContribution {
   /** It numbers and names the rows. */
   ColumnarTable table();
 
+  /** In order. */
+  default int[] select(RowSelection selection) {
+    return selection.select(table());
+  }
+
   default GroupKeyValues group(int row) {
     return new GroupKeyValues(table().values(row));
   }

@@ -188,10 +188,14 @@ public final class TotalsAccumulator {
         unboundedSlots.set(slot);
       }
     }
+    int[] rows = piece.select(selection);
+    if (rows.length == 0) {
+      return;
+    }
     SumTotals totals = piece.certainty() == Certainty.OPEN ? openByGroup : boundedByGroup;
     double[] sums = rules.zero();
     double[] peaks = rules.noCeilings();
-    for (int row : selection.rowsOf(piece.table()).toArray()) {
+    for (int row : rows) {
       int group = numberOf(piece.group(row));
       if (!isByGroup) {
         replicatesByGroup.set(group, piece.addReplicates(replicatesByGroup.get(group), row));
@@ -247,7 +251,7 @@ public final class TotalsAccumulator {
     if (isByGroup) {
       Map<GroupKeyValues, UnlistedAllowance> beside = new HashMap<>();
       for (ShardContribution piece : shards) {
-        for (int row : selection.rowsOf(piece.table()).toArray()) {
+        for (int row : piece.select(selection)) {
           beside.put(piece.group(row), piece.unlistedBeside(row));
         }
       }
