@@ -57,7 +57,14 @@ public final class Router extends Handler.Abstract {
   private final Optional<Currency> currency;
   private final PrometheusMeterRegistry meters;
   private final ConnectionLimiter connections;
-  private final FairRequestExecutor workers = new FairRequestExecutor();
+
+  /**
+   * One caller gets all but one. At most eight, since each may take an eighth of totals' memory.
+   */
+  private final FairRequestExecutor workers =
+      new FairRequestExecutor(
+          "weir-api", Math.max(3, Math.min(8, Runtime.getRuntime().availableProcessors())), 8000);
+
   private final FairRequestExecutor archive = new FairRequestExecutor("weir-archive", 1, 256);
   private final Optional<SignInApi> signIn;
 

@@ -48,12 +48,6 @@ public final class FairRequestExecutor implements AutoCloseable {
   private final int threads;
   private boolean closed;
 
-  /** Workers for requests that are answered from memory. */
-  public FairRequestExecutor() {
-    this(
-        "weir-api", Math.max(3, Math.min(6, Runtime.getRuntime().availableProcessors() - 2)), 8000);
-  }
-
   public FairRequestExecutor(String name, int threads, int mostQueued) {
     this.name = name;
     this.threads = threads;

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  * It has no sketches.
  */
 final class PickedRows implements ShardContribution {
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Found(byte[] name, ShardContribution term, int row) {}
 
   private final Rollup whole;

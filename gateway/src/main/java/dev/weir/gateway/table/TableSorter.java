@@ -27,6 +27,7 @@ public final class TableSorter {
   private static final int BYTES_PER_ROW = 24;
 
   /** Rows from some number on. A column of one value has that in every row. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Chunk(int firstRow, double[][] columns) {}
 
   private final int fields;

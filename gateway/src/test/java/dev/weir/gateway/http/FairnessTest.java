@@ -43,7 +43,7 @@ class FairnessTest {
     Semaphore endless = new Semaphore(0);
     AtomicInteger refused = new AtomicInteger();
     AtomicInteger answered = new AtomicInteger();
-    try (FairRequestExecutor workers = new FairRequestExecutor()) {
+    try (FairRequestExecutor workers = new FairRequestExecutor("workers", 3, 8000)) {
       workers.start();
       for (int i = 0; i < 10_000; i++) {
         workers.submit("greedy", endless::acquireUninterruptibly, refused::incrementAndGet);

@@ -106,7 +106,7 @@ public final class BurstBenchCommand implements Callable<Integer> {
       truth =
           new BurstTruth(
               job.windowOf(System.currentTimeMillis()),
-              windows.chars().mapToObj(letter -> Kind.values()["eso".indexOf(letter)]).toList());
+              windows.chars().mapToObj(Kind::of).toList());
       budgets = new BurstBudgets(kafka.settings(), truth, campaigns);
       if (bots > 0) {
         budgets.writeTable();

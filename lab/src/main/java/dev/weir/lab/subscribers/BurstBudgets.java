@@ -30,7 +30,7 @@ record BurstBudgets(KafkaSettings kafka, BurstTruth truth, int campaigns) {
       tables:
         campaigns: {topic: campaigns, columns: {campaign_id: {type: text}, most: {type: integer}}}
       budgets:
-        whole: {query: pacing, measure: spend, table: campaigns, by: campaign_id, limit: most, notify_at: [100%]}
+        whole: {query: pacing, measure: spend, table: campaigns, by: campaign_id, limit: most, period: day, notify_at: [100%]}
       """;
   static final int CAMPAIGNS_PER_BOT = 10;
   private static final int ALERTS_PER_WINDOW = 200;

@@ -6,6 +6,7 @@ import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.SetupException;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.block.ResultBlock;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,18 +41,23 @@ final class BurstResults implements AutoCloseable {
 
   /** A window is exact, has skipped input, or lacks some. */
   enum Kind {
-    EXACT(Set.of(), "[]", 0),
-    SKIPPED(Set.of(Result.Reason.ACCURACY), "[\"accuracy\"]", 0),
-    OPEN(Set.of(Result.Reason.MISSING_INPUT), "[\"missing_input\"]", 1000);
+    EXACT,
+    SKIPPED,
+    OPEN;
 
-    private final Set<Result.Reason> reasons;
-    private final String json;
-    private final int missing;
+    static Kind of(int letter) {
+      return switch (letter) {
+        case 'e' -> EXACT;
+        case 's' -> SKIPPED;
+        case 'o' -> OPEN;
+        default -> throw new SetupException("Write --windows with the letters e, s and o.");
+      };
+    }
 
-    Kind(Set<Result.Reason> reasons, String json, int missing) {
-      this.reasons = reasons;
-      this.json = json;
-      this.missing = missing;
+    Set<Result.Reason> reasons() {
+      return this == EXACT
+          ? Set.of()
+          : Set.of(this == OPEN ? Result.Reason.MISSING_INPUT : Result.Reason.ACCURACY);
     }
   }
 
@@ -94,7 +101,7 @@ final class BurstResults implements AutoCloseable {
   private ResultRows rowsOf(long startMs, Kind kind, int shard) {
     ResultRows rows = new ResultRows(4, groups / shards.size() + 1);
     Result.Basis basis = kind == Kind.EXACT ? Result.Basis.EXACT : Result.Basis.EXTRAPOLATED;
-    int flags = rows.codeOf(new ResultRows.Flags(basis, kind.reasons));
+    int flags = rows.codeOf(new ResultRows.Flags(basis, kind.reasons()));
     var random = new SplittableRandom(startMs + shard);
     long end = (shard + 1L) * groups / shards.size();
     for (long nth = (long) shard * groups / shards.size(); nth < end; nth++) {
@@ -189,8 +196,10 @@ final class BurstResults implements AutoCloseable {
                 shards.size(),
                 rows.size(),
                 kind == Kind.EXACT ? 0 : 100_000,
-                kind.missing,
-                kind.json,
+                kind == Kind.OPEN ? 1000 : 0,
+                kind.reasons().stream()
+                    .map(its -> '"' + its.name().toLowerCase(Locale.ROOT) + '"')
+                    .toList(),
                 unlisted);
     var unused = sender.send(window.getBytes(StandardCharsets.UTF_8), List.of());
     sender.finish();
