@@ -58,7 +58,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     JobHistory history = RunningJobOptions.history(settings, job.topics());
     JobManifest manifest = history.latest();
     TopicClashes.requireFreeOutput(history, job.topics(), into);
-    long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);
+    long fromMs = from == null ? history.movedMs() : TimeArguments.parseMs("--from", from);
     long toMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to);
     try (var writer =
         settings.producer(

@@ -28,6 +28,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       AcceptCommand.class,
       TailCommand.class,
       ExportCommand.class,
+      TotalsCommand.class,
       StatusCommand.class,
       DoctorCommand.class,
       KafkaCommand.class,

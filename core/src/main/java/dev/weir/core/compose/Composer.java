@@ -80,13 +80,14 @@ public final class Composer {
     this.versions = versions;
     this.shards = shards;
     this.mostBytes = mostBytes;
-    begin(versions.at(0), startedMs());
+    begin(versions.at(versions.movedMs()), startedMs());
   }
 
   /** The job publishes only the windows that end after this time. */
   private long startedMs() {
     Version first = versions.at(0);
-    return first.firstMs() + ComposedQuery.leadInMs(first.compiled().job());
+    return Math.max(
+        versions.movedMs(), first.firstMs() + ComposedQuery.leadInMs(first.compiled().job()));
   }
 
   /**
@@ -115,9 +116,14 @@ public final class Composer {
 
       String name = output.query().name();
       long closedToMs = new Handover(versions, next, name).lastEndMs();
+      // After a move it has no predecessor to succeed, and still owes the windows that were open.
+      long owedAfterMs =
+          closedToMs > 0 && nextPaneMs == versions.movedMs()
+              ? Math.max(closedToMs, nextPaneMs - columns.composition.closeMs(0))
+              : startedMs;
       queries.put(
           name,
-          new QueryComposer(columns, shards, mostBytes / composed.size(), nextPaneMs, startedMs)
+          new QueryComposer(columns, shards, mostBytes / composed.size(), nextPaneMs, owedAfterMs)
               .after(closedToMs));
     }
   }

@@ -17,6 +17,11 @@ public interface JobVersions {
   /** The version that holds at a time. The first also stands for the time before the job began. */
   Version at(long timeMs);
 
+  /** When the job came from another cluster, which kept the earlier panes. It is 0 if never. */
+  default long movedMs() {
+    return 0;
+  }
+
   /** The versions that hold at some time in [fromMs, toMs), oldest first. */
   default List<Version> between(long fromMs, long toMs) {
     List<Version> found = new ArrayList<>();

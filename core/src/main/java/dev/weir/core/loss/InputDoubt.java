@@ -18,7 +18,7 @@ public record InputDoubt(long fromMs, long toMs) {
 
   public static final String CAUSE =
       "Kafka restarted, was restored or changed leaders, and no node could see that it kept every"
-          + " event, or the record of what nodes saw is lost";
+          + " event, or the record of what nodes saw is lost, or the job was moving here";
 
   /** A doubt as it is recorded. Once accepted, it stays so. */
   public record Entry(InputDoubt doubt, boolean isAccepted) {

@@ -200,6 +200,14 @@ public final class TimeRangeRecount {
   }
 
   private <T> T withInput(Function<Opened, T> work) {
+    if (!history.versionsHere().contains(manifest)) {
+      throw new Refusal(
+          UnrecountableReason.INPUT_LOST,
+          ("The time from %s cannot be recounted: the job was on another cluster until %s. Of that"
+                  + " time, 'weir bill' has the whole quarters of an hour that were exact when they"
+                  + " were saved.")
+              .formatted(Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(history.movedMs())));
+    }
     try (Admin admin = ProvenAdmin.of(kafka);
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin, sources())) {
       requireEverySource();

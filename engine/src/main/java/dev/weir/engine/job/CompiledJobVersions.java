@@ -17,6 +17,11 @@ public final class CompiledJobVersions implements JobVersions {
   }
 
   @Override
+  public long movedMs() {
+    return history.get().movedMs();
+  }
+
+  @Override
   public Version at(long timeMs) {
     JobHistory known = history.get();
     JobManifest version = known.at(timeMs);

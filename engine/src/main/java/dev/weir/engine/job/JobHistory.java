@@ -49,6 +49,7 @@ public final class JobHistory {
 
   private final Map<Integer, JobManifest> byNumber;
   private final List<JobManifest> versions;
+  private final int movedVersions;
   private final Set<Integer> finished;
   private final Set<Acceptance> accepted;
 
@@ -72,6 +73,17 @@ public final class JobHistory {
     this.accepted = accepted;
     this.jobs = jobs;
     versions = Stream.iterate(1, byNumber::containsKey, n -> n + 1).map(byNumber::get).toList();
+    movedVersions =
+        versions.stream()
+            .filter(JobManifest::moved)
+            .mapToInt(its -> its.jobVersion() - 1)
+            .max()
+            .orElse(0);
+  }
+
+  /** The history that some versions make, which must be all from the first on. */
+  public static JobHistory of(List<JobManifest> versions) {
+    return versions.stream().reduce(empty(null, null), JobHistory::plus, (first, second) -> second);
   }
 
   /** The history of a job that has never changed. */
@@ -261,9 +273,9 @@ public final class JobHistory {
     return outline(latest()).topics();
   }
 
-  /** The first version that has a source. */
+  /** The first version on this cluster that has a source. */
   public JobManifest firstWith(int source) {
-    return versions.stream()
+    return versionsHere().stream()
         .filter(each -> source < outline(each).sources().count())
         .findFirst()
         .orElseThrow();
@@ -274,8 +286,19 @@ public final class JobHistory {
     return versions;
   }
 
+  /** Those that run on this cluster, oldest first. That is all, unless the job has been moved. */
+  public List<JobManifest> versionsHere() {
+    return versions.subList(movedVersions, versions.size());
+  }
+
+  /** The first on this cluster. Its id is the job's. */
   public JobManifest first() {
-    return versions.get(0);
+    return versions.get(movedVersions);
+  }
+
+  /** Where the first window on this cluster starts, if the job came from another; or else 0. */
+  public long movedMs() {
+    return first().moved() ? first().firstWindowMs() : 0;
   }
 
   /** It may not have begun yet. */
@@ -308,7 +331,7 @@ public final class JobHistory {
 
   /** The versions that may still owe results, oldest first. */
   public List<JobManifest> unfinished() {
-    return versions.stream().filter(each -> !finished.contains(each.jobVersion())).toList();
+    return versionsHere().stream().filter(each -> !finished.contains(each.jobVersion())).toList();
   }
 
   /** As {@link JobManifest#job}, and quick after the first time. */

@@ -47,6 +47,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  *     stored
  * @param kept the traits that it has taken over from the version before; see {@link #traits}
  * @param topicsOf the earlier version whose topics it uses; 0 if it has its own
+ * @param moved whether the job came to this cluster with it, so that no earlier version ran here
  */
 public record JobManifest(
     @JsonProperty("job_file") String jobFile,
@@ -60,7 +61,8 @@ public record JobManifest(
     boolean pinned,
     @JsonInclude(JsonInclude.Include.NON_NULL) InputPartitions inputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<JobTrait> kept,
-    @JsonProperty("topics_of") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int topicsOf) {
+    @JsonProperty("topics_of") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int topicsOf,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moved) {
 
   /**
    * Says that windows are cut at recorded offsets, since brokers did not stamp the input when the
@@ -122,7 +124,8 @@ public record JobManifest(
         pinned,
         inputs,
         null,
-        0);
+        0,
+        false);
   }
 
   /** The first version of a new job. */
@@ -200,7 +203,8 @@ public record JobManifest(
         pinned,
         table,
         kept,
-        topicsOf);
+        topicsOf,
+        moved);
   }
 
   /** Whether it follows no broker's stamps at all. */
@@ -225,7 +229,8 @@ public record JobManifest(
         pinned,
         inputs,
         kept,
-        topicsOf);
+        topicsOf,
+        moved);
   }
 
   /** The version that follows this one from a time on. */
@@ -242,7 +247,8 @@ public record JobManifest(
         isPinned,
         inputs,
         null,
-        0);
+        0,
+        false);
   }
 
   /** The same, using the topics that an earlier version does. */
@@ -259,7 +265,40 @@ public record JobManifest(
         pinned,
         inputs,
         kept,
-        earlier.topicsOf > 0 ? earlier.topicsOf : earlier.jobVersion);
+        earlier.topicsOf > 0 ? earlier.topicsOf : earlier.jobVersion,
+        moved);
+  }
+
+  /** What another cluster keeps of a version that is over. Its partitions mean nothing there. */
+  public JobManifest asPast() {
+    return new JobManifest(
+        jobFile,
+        firstWindowMs,
+        seed,
+        shards,
+        inputId,
+        format,
+        arrival,
+        jobVersion,
+        pinned,
+        null,
+        kept,
+        jobVersion > 1 ? 1 : 0,
+        false);
+  }
+
+  /** Its file as the first version on another cluster, which has yet to be told of its input. */
+  public JobManifest movedAs(int number, long fromMs, long newSeed) {
+    return new JobManifest(
+        jobFile, fromMs, newSeed, shards, null, format, null, number, pinned, null, kept, 1, true);
+  }
+
+  /** Throws unless this build could go on with it as it is. */
+  public void requireUpgraded() {
+    if (isOfEarlierFormat()) {
+      throw new SetupException(
+          "An earlier release runs this job. Upgrade it, and let it publish a window first.");
+    }
   }
 
   /** Its names, given those of any version of the job. */
@@ -281,7 +320,8 @@ public record JobManifest(
         pinned,
         inputs,
         kept,
-        topicsOf);
+        topicsOf,
+        moved);
   }
 
   public JobManifest keeping(Set<JobTrait> traits) {
@@ -297,7 +337,8 @@ public record JobManifest(
         pinned,
         inputs,
         traits,
-        topicsOf);
+        topicsOf,
+        moved);
   }
 
   /** How it differs from what its text gives as a new file. */
@@ -357,7 +398,8 @@ public record JobManifest(
         pinned,
         inputs,
         kept,
-        topicsOf);
+        topicsOf,
+        moved);
   }
 
   /**

@@ -52,6 +52,13 @@ public record UnverifiedWindows(List<Span> spans, Set<Acceptance> accepted) {
       return new Acceptance(JobManifest.FORMAT, LATE_INPUT, fromMs, toMs);
     }
 
+    /** The same, but it vouches for no input that came from a time on. */
+    Acceptance until(long endMs) {
+      return LATE_INPUT.equals(acceptedQuery)
+          ? ofLateInput(Math.min(fromMs, endMs), Math.min(toMs, endMs))
+          : this;
+    }
+
     public ProducerRecord<byte[], byte[]> toRecord(TopicNames topics) {
       return new ProducerRecord<>(topics.job(), 0, null, JsonRecords.write(this));
     }

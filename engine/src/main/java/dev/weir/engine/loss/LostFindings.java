@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.job.JobManifest;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
@@ -26,9 +27,16 @@ record LostFindings(KafkaSettings kafka, Admin admin, int source) {
   /** Call it once the topic has caught up. A lost finding may have been about any time so far. */
   Optional<InputDoubt> doubt(
       InputEndsTopic topic, Supplier<JobHistory> history, LongSupplier clock) {
-    return (topic.isBlank() && wasWatched(history.get())) || topic.lacksAFinding()
-        ? Optional.of(new InputDoubt(0, clock.getAsLong()))
-        : Optional.empty();
+    if ((topic.isBlank() && wasWatched(history.get())) || topic.lacksAFinding()) {
+      return Optional.of(new InputDoubt(0, clock.getAsLong()));
+    }
+    // Until a moved job's first merger runs, its events may be going to the cluster that it left.
+    return Optional.of(topic)
+        .filter(InputEndsTopic::isBlank)
+        .map(any -> history.get().firstWith(source))
+        .filter(JobManifest::moved)
+        .map(JobManifest::firstWindowMs)
+        .map(fromMs -> new InputDoubt(fromMs, Math.max(fromMs, clock.getAsLong())));
   }
 
   /** A time at which a merger ran, or a negative one if there is no result. */

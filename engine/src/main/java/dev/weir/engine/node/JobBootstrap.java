@@ -329,6 +329,9 @@ final class JobBootstrap {
                 .formatted(topics.job(), topics.ledger(), job.namespace()));
       }
     }
+    if (history.isEmpty() && persist(() -> JobArrival.hasBegun(kafka, topics))) {
+      history = Optional.of(history().orElseThrow(() -> JobArrival.unfinished(topics)));
+    }
     if (history.isEmpty()) {
       int shards = job.shards() > 0 ? job.shards() : defaultShards(clock.nowMs());
       long startMs = startMs(options.startMs(), clock.nowMs());

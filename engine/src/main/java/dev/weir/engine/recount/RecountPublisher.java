@@ -339,7 +339,7 @@ final class RecountPublisher implements AutoCloseable {
   /** Finds out which of a finished version's last panes are gone, as no later one can show. */
   void passFinishedVersions(JobTopicRangeReader reader) {
     JobHistory history = context.history().get();
-    for (JobManifest version : history.versions()) {
+    for (JobManifest version : history.versionsHere()) {
       if (backlog.hasPassed(version.firstWindowMs(), history.endMs(version))
           || history.unfinished().contains(version)
           || !history.outline(version).composes()) {

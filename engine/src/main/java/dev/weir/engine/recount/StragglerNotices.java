@@ -31,7 +31,15 @@ final class StragglerNotices {
         record ->
             StragglerNotice.parse(record.value())
                 .filter(any -> !context.history().covering(record).isForeign(record))
-                .ifPresent(notice -> known.put(notice.boundaryMs(), notice.owedTo(writtenTo))));
+                .ifPresent(notice -> known.put(notice.boundaryMs(), asOwedHere(notice))));
+  }
+
+  /** A window from before the job was moved cannot be read again. */
+  private StragglerNotice asOwedHere(StragglerNotice notice) {
+    StragglerNotice owed = notice.owedTo(writtenTo);
+    return notice.boundaryMs() <= context.history().get().movedMs()
+        ? owed.answered().corrected()
+        : owed;
   }
 
   private String outputsId(JobTopicRangeReader reader) {

@@ -298,7 +298,7 @@ public final class UniquePublisher implements WorkerThread.Task {
   /** The first window from a time on that has such a query, or else the latest version's first. */
   private long firstOwedFrom(long timeMs) {
     JobHistory history = context.history().get();
-    for (JobManifest each : history.versions()) {
+    for (JobManifest each : history.versionsHere()) {
       Job job = history.outline(each);
       long fromMs = Math.max(timeMs, each.firstWindowMs());
       while (each.isLeadIn(job, fromMs)) {

@@ -278,7 +278,7 @@ final class SpendingAdder {
 
   /** What each group has spent a second, in the windows of about so long a time. */
   double[] ratesOf(List<Allotment> rows, long recentMs) {
-    Range recent = range(roundDown(toMs - recentMs), toMs);
+    Range recent = range(roundDown(Math.max(store.movedMs(), toMs - recentMs)), toMs);
     double seconds = (double) Math.max(1, toMs - recent.fromMs) / 1000;
     return Arrays.stream(estimatesOf(spanOf(recent), rows)).map(spent -> spent / seconds).toArray();
   }

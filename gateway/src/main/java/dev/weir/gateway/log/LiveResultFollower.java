@@ -114,7 +114,7 @@ final class LiveResultFollower implements AutoCloseable {
     readers = new ResultReaderFactory(store, history);
 
     rollups = new RollupTopics(kafka, topics, history.get().first().id());
-    firstShards = history.get().first().shards();
+    firstShards = history.get().versions().get(0).shards();
     this.clock = clock;
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;

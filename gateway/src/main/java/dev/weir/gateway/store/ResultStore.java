@@ -61,6 +61,8 @@ public final class ResultStore {
   private long newestCommitMs;
   private int clearings;
 
+  private long movedMs;
+
   /** One that keeps everything in the heap. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
     this(job, shards, firstWindowMs, new StoreRoom(budgetBytes, DiskCache.NONE));
@@ -80,12 +82,13 @@ public final class ResultStore {
 
   /** For every version of a job. */
   public static ResultStore of(JobHistory history, StoreRoom room) {
-    JobManifest first = history.first();
+    JobManifest first = history.versions().get(0);
     ResultStore store =
         new ResultStore(history.job(first), first.shards(), first.firstWindowMs(), room);
     for (JobManifest each : history.versions()) {
       store.addJobVersion(each.jobVersion(), history.outline(each), each.firstWindowMs());
     }
+    store.movedMs = history.movedMs();
     store.disbelieve(history.unverified());
     store.clear();
     return store;
@@ -160,6 +163,11 @@ public final class ResultStore {
   /** How many it follows. That changes only when it is cleared. */
   public int shards() {
     return shards;
+  }
+
+  /** As {@link JobHistory#movedMs}. The offsets in earlier sums are those of another cluster. */
+  public long movedMs() {
+    return movedMs;
   }
 
   public long firstWindowMs() {
@@ -349,6 +357,12 @@ public final class ResultStore {
 
   /** The rows at some places in the log, in order. */
   synchronized List<ShardResult> rows(QueryResultHistory history, List<ResultLocation> wanted) {
+    if (catalog.firstWindowMs(history.jobVersion()) < movedMs && !wanted.isEmpty()) {
+      throw new UnanswerableException(
+          UnanswerableException.Why.FORGOTTEN,
+          "The job has since moved to this cluster, without its single windows. That far back, begin"
+              + " and end a range on a quarter of an hour.");
+    }
     Iterator<ShardResult> others =
         cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
     return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();

@@ -56,6 +56,11 @@ public final class SavedPeriod {
     return new SavedPeriod(query, startMs, parts, Optional.empty(), 0, endMs);
   }
 
+  /** The same period with its parts elsewhere, and with no word of what Kafka's results hold. */
+  public SavedPeriod withParts(List<SavedPart> others) {
+    return new SavedPeriod(query, startMs, others, summary, 0, dayEndMs);
+  }
+
   long dayEndMs() {
     return dayEndMs;
   }

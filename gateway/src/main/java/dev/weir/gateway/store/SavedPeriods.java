@@ -29,6 +29,11 @@ final class SavedPeriods {
     }
   }
 
+  /** The best of each period, whether or not its parts are gone. */
+  Stream<SavedPeriod> all() {
+    return Stream.concat(quarters.values().stream(), days.values().stream());
+  }
+
   void clear() {
     quarters.clear();
     days.clear();
@@ -42,10 +47,7 @@ final class SavedPeriods {
 
   /** The same for each that has such a part. */
   boolean markGone(Predicate<SavedPart> isGone) {
-    return gone.addAll(
-        Stream.concat(quarters.values().stream(), days.values().stream())
-            .filter(period -> period.parts().stream().anyMatch(isGone))
-            .toList());
+    return gone.addAll(all().filter(period -> period.parts().stream().anyMatch(isGone)).toList());
   }
 
   boolean isGone(long quarterMs) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +28,11 @@ final class CommandsPage {
   static String text() {
     List<CommandSpec> commands =
         Weir.commandLine(Weir.class).getSubcommands().values().stream()
+            .flatMap(
+                each ->
+                    each.getSubcommands().isEmpty()
+                        ? Stream.of(each)
+                        : each.getSubcommands().values().stream())
             .map(CommandLine::getCommandSpec)
             .toList();
     var page = new MarkdownPage("Commands", "the command's annotations");
@@ -43,7 +49,7 @@ final class CommandsPage {
     page.table(HEADER, List.copyOf(common.values()));
     Map<List<List<String>>, String> firstWith = new HashMap<>();
     for (CommandSpec command : commands) {
-      page.heading(command.name());
+      page.heading(command.qualifiedName().replaceFirst("^weir ", ""));
       page.paragraph(
           words(command.usageMessage().description())
               + " "

@@ -49,7 +49,7 @@ final class Site implements AutoCloseable {
 
   private static final AtomicInteger SITES = new AtomicInteger();
 
-  private final String name = "site" + SITES.incrementAndGet();
+  private final String name;
   private final KafkaSettings kafka;
   private final List<ChildProcess> children = new ArrayList<>();
   private final Path folder;
@@ -75,6 +75,17 @@ final class Site implements AutoCloseable {
 
   /** The same on a cluster of the test's own. */
   Site(Path folder, String deadline, String example, KafkaSettings kafka) {
+    this("site" + SITES.incrementAndGet(), folder, deadline, example, kafka);
+  }
+
+  /** The same job and names on another cluster. */
+  Site on(KafkaSettings other, Path itsFolder) {
+    return new Site(
+        name, itsFolder, "2s", jobText.replace("\nnamespace: " + name + "\n", ""), other);
+  }
+
+  private Site(String name, Path folder, String deadline, String example, KafkaSettings kafka) {
+    this.name = name;
     this.folder = folder;
     this.kafka = kafka;
     connection = List.of("--bootstrap", kafka.bootstrap());
@@ -182,7 +193,7 @@ final class Site implements AutoCloseable {
 
   /** Starts a command that talks to Kafka. */
   ChildProcess start(String command, Object... options) {
-    List<Object> arguments = new ArrayList<>(List.of(command));
+    List<Object> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
     arguments.addAll(connection);
     Collections.addAll(arguments, options);
     return launch(arguments.toArray());

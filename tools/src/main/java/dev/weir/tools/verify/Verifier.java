@@ -127,7 +127,7 @@ public final class Verifier {
     return history(kafka, given)
         .map(
             all ->
-                all.between(options.fromMs().orElse(0), toMs).stream()
+                all.between(Math.max(all.movedMs(), options.fromMs().orElse(0)), toMs).stream()
                     .map(each -> Optional.of(new JobVersionUnderAudit(all, each)))
                     .toList())
         .orElse(List.of(Optional.empty()))

@@ -1,0 +1,245 @@
+package dev.weir.engine.node;
+
+import static dev.weir.kafka.KafkaFutures.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.loss.InputLoss;
+import dev.weir.engine.failover.FencedWriter;
+import dev.weir.engine.failover.TransactionalId;
+import dev.weir.engine.failover.WriterTimeouts;
+import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.job.JobManifest;
+import dev.weir.engine.job.SavedJob;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * Gives a {@link SavedJob} a namespace on this cluster. It adds a version that begins where the
+ * saved totals end, with this cluster's input and a new seed, and so with a new id for the job.
+ * Earlier time is recorded as lost, so that nothing looks for it in this log. The first merger puts
+ * the time since then in doubt.
+ *
+ * <p>Nothing counts until one transaction commits the versions. Until then a mark in the job topic
+ * keeps nodes from beginning a new job, and rollups that were written have an id that no job has.
+ */
+public final class JobArrival {
+  private static final String MARK = "weir.load";
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final SavedJob saved;
+  private final TopicNames topics;
+  private final TopicPartition ofVersions;
+
+  public JobArrival(KafkaSettings kafka, Admin admin, SavedJob saved) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.saved = saved;
+    topics = new TopicNames(saved.namespace());
+    ofVersions = new TopicPartition(topics.job(), 0);
+  }
+
+  /** Whether a load has begun in a namespace, finished or not. */
+  static boolean hasBegun(KafkaSettings kafka, TopicNames topics) {
+    List<Long> marks = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      reader.readAll(
+          topics.job(),
+          RecordSink.of(mark -> marks.add(mark.offset()))
+              .unless(record -> record.headers().lastHeader(MARK) == null));
+    }
+    return !marks.isEmpty();
+  }
+
+  static SetupException unfinished(TopicNames topics) {
+    return new SetupException(
+        ("'weir totals load' has not finished with the job '%s'. Wait for it, or run it again. To"
+                + " begin a new job instead, delete the topics that it made, which begin with '%s.'.")
+            .formatted(topics.namespace(), topics.namespace()));
+  }
+
+  /**
+   * Does it all, unless an earlier load has, and says whether it did.
+   *
+   * @param writeRollups is given the job's new id, once their topics exist
+   */
+  public boolean load(Consumer<String> writeRollups) {
+    Optional<JobHistory> existing = JobHistory.read(kafka, topics);
+    if (existing.isPresent()) {
+      requireThisCopy(existing.get());
+      return false;
+    }
+    JobHistory old = JobHistory.of(saved.versions());
+    List<InputTopicFacts> inputs =
+        old.outline(old.at(saved.untilMs())).topics().stream().map(this::factsOf).toList();
+    JobHistory history = movedHere(old, inputs);
+    createTopics(history, inputs.get(0).description().partitions().get(0).replicas().size());
+    var written = TransactionalId.partitionsOf(1, topics.job());
+    var id = new TransactionalId(kafka, admin, topics.changeTransactionalId(), written);
+    try (var producer = kafka.patient().producer(Map.of());
+        var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS)) {
+      var mark = new ProducerRecord<byte[], byte[]>(topics.job(), 0, null, "{}".getBytes(UTF_8));
+      mark.headers().add(MARK, new byte[0]);
+      long markOffset = await(producer.send(mark)).offset();
+      writer.prepareAtLeadersOf(topics.job());
+      writer.claim(); // It fences an earlier load, and aborts what that has left open.
+      requireNoJobBefore(markOffset);
+      writeRollups.accept(history.first().id());
+      // Readers of these do not wait for a commit, and they are true without one.
+      Stream.concat(notesIn(topics.inputEnds(), true), earlierTimeAsLost(history))
+          .map(producer::send)
+          .toList()
+          .forEach(sent -> await(sent));
+      commit(writer, history);
+    }
+    return true;
+  }
+
+  private void requireThisCopy(JobHistory existing) {
+    if (existing.movedMs() != saved.untilMs()
+        || !existing.versions().get(0).id().equals(saved.versions().get(0).id())) {
+      throw occupied();
+    }
+  }
+
+  private SetupException occupied() {
+    return new SetupException(
+        ("The namespace '%s' at %s already has a job, and a load replaces nothing. Check --bootstrap,"
+                + " or first delete that job with 'weir remove'.")
+            .formatted(topics.namespace(), kafka.bootstrap()));
+  }
+
+  private InputTopicFacts factsOf(String topic) {
+    try {
+      return InputTopicFacts.of(kafka, admin, topic, Optional.empty());
+    } catch (UnknownTopicOrPartitionException e) {
+      throw new SetupException(
+          "The job reads topic %s, which %s does not have. Create it first."
+              .formatted(topic, kafka.bootstrap()),
+          e);
+    }
+  }
+
+  private JobHistory movedHere(JobHistory old, List<InputTopicFacts> inputs) {
+    List<JobManifest> versions = new ArrayList<>();
+    old.between(0, saved.untilMs()).forEach(each -> versions.add(each.asPast()));
+    List<String> cut = InputTopicFacts.namesByArrival(inputs);
+    var arrival = new JobManifest.Arrival(false, cut.size() == inputs.size() ? null : cut);
+    versions.add(
+        old.at(saved.untilMs())
+            .movedAs(versions.size() + 1, saved.untilMs(), new SecureRandom().nextLong())
+            .withInputId(InputTopicFacts.ids(inputs))
+            .withInputs(InputTopicFacts.numbering(inputs))
+            .withArrival(cut.isEmpty() ? null : arrival));
+    return JobHistory.of(versions);
+  }
+
+  private void createTopics(JobHistory history, int inputReplicas) {
+    List<TopicSpec> specs =
+        new ArrayList<>(TopicSpec.unsharded(topics, history.first().byArrival()));
+    JobManifest latest = history.latest();
+    Job job = history.outline(latest);
+    specs.addAll(JobTopicMaintainer.specsOf(topics, job, latest.shards(), latest::isByArrival));
+    Stream.of(TopicSpec.ofSchemas(topics), TopicSpec.ofAlerts(topics))
+        .filter(spec -> notesIn(spec.name(), true).findAny().isPresent())
+        .forEach(specs::add);
+    TopicClashes.requireNoneIn(job);
+    requireUnused(job);
+    var brokers = kafka.liveBrokers(admin, Duration.ofSeconds(15));
+    var maintainer = new JobTopicMaintainer(kafka, admin, topics, brokers, inputReplicas);
+    new StartupRetrier(waiting -> {})
+        .waitFor(
+            "Kafka to serve the job's topics",
+            () -> {
+              admin.describeTransactions(List.of(topics.transactionalId(0)));
+              maintainer.ensure(topics, specs.stream().distinct().toList());
+              return topics;
+            });
+  }
+
+  /** A mirror's copies of these have another cluster's offsets. Or a job has lost its job topic. */
+  private void requireUnused(Job job) {
+    List<String> used = new ArrayList<>(topics.ofComposers());
+    used.addAll(List.of(topics.results(), topics.recounts(), topics.corrections()));
+    used.addAll(List.of(topics.ledger(), topics.recountLedger(), topics.decisions()));
+    for (int source = 0; source < job.sources().count(); source++) {
+      used.addAll(List.of(topics.ofSource(source).inputEnds(), topics.ofSource(source).cuts()));
+    }
+    try (TopicReader reader = OwnRecords.reader(kafka)) {
+      used.removeIf(
+          topic ->
+              reader.partitionsOf(topic).isEmpty()
+                  || reader.end(new TopicPartition(topic, 0)) == 0);
+    }
+    if (!used.isEmpty()) {
+      throw new SetupException(
+          ("Topics %s have records of a job that has run, or of its mirror, and a load replaces"
+                  + " nothing. Check --bootstrap, or have them deleted.")
+              .formatted(used));
+    }
+  }
+
+  private Stream<ProducerRecord<byte[], byte[]>> notesIn(String topic, boolean isIn) {
+    return saved.notes().stream()
+        .filter(note -> note.topic().equals(topic) == isIn)
+        .map(SavedJob.Note::toRecord);
+  }
+
+  private Stream<ProducerRecord<byte[], byte[]>> earlierTimeAsLost(JobHistory history) {
+    var loss = new InputLoss(0, 0, saved.untilMs() - 1);
+    byte[] key = loss.toString().getBytes(UTF_8);
+    return Stream.iterate(0, source -> source + 1)
+        .limit(history.inputTopics().size())
+        .map(source -> topics.ofSource(source).inputEnds())
+        .map(topic -> new ProducerRecord<>(topic, TopicNames.INPUT_LOSSES, key, loss.toBytes()));
+  }
+
+  private void commit(FencedWriter writer, JobHistory history) {
+    Job job = history.outline(history.latest());
+    writer.begin();
+    var sent = history.versions().stream().map(its -> writer.send(its.toRecord(job))).toList();
+    Stream.concat(
+            saved.accepted().stream().map(each -> each.toRecord(topics)),
+            notesIn(topics.inputEnds(), false))
+        .forEach(record -> writer.send(record, (any, failure) -> {}));
+    writer.flush();
+    try {
+      requireNoJobBefore(await(sent.get(0)).offset());
+    } catch (SetupException rival) {
+      writer.abort();
+      throw rival;
+    }
+    writer.commit();
+  }
+
+  /**
+   * The first record of each version counts, so a node's proposal matters only if it came first.
+   */
+  private void requireNoJobBefore(long offset) {
+    List<JobManifest> found = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      var sink = RecordSink.of(record -> JobManifest.parse(record.value()).ifPresent(found::add));
+      reader.readRange(ofVersions, 0, offset, sink.mending());
+    }
+    if (!found.isEmpty()) {
+      throw occupied();
+    }
+  }
+}

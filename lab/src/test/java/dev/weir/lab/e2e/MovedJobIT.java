@@ -1,0 +1,221 @@
+package dev.weir.lab.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.node.JobArrival;
+import dev.weir.gateway.backup.TotalsFolder;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job is saved on one cluster and goes on at another, judged by what the producers sent. */
+class MovedJobIT {
+
+  private static final String JOB =
+      """
+      topic: impressions
+      max_silence: off
+      shards: 2
+      fields: {c: {type: text}, cost: {type: integer, min: 0, max: 1000}}
+      queries:
+        q:
+          deadline: 2s
+          sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
+      tables:
+        limits: {topic: %s, columns: {c: {type: text}, most: {type: integer}, starts: {type: timestamp, optional: true}}}
+      budgets: {all: {query: q, measure: spend, table: limits, by: c, limit: most, since: starts, notify_at: [100%%]}}
+      """;
+
+  private record Event(long stampMs, String campaign, long cost) {}
+
+  @TempDir private Path folder;
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final String limits = "limits-" + UUID.randomUUID();
+  private final Random random = new Random(81);
+  private final List<Event> sent = new ArrayList<>();
+
+  @Test
+  void totalsBillsAndAlertsGoOnAtAnotherClusterAndTheGapIsInDoubt() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
+        Site old = new Site(folder, "20s", JOB.formatted(limits));
+        Site moved = old.on(other.settings(), Files.createDirectory(folder.resolve("new")))) {
+      prepare(old, 3);
+      ChildProcess oldNode = old.startNode();
+      old.awaitWindows(windows -> !windows.isEmpty());
+      old.awaitBacklogAndWindowsPast(send(old));
+      await().atMost(Site.PATIENCE).until(() -> alerts(old).contains("c0"));
+      assertThat(old.run("totals save", "--to", copy)).doesNotContain("weir:");
+      oldNode.kill();
+      var contents = new TotalsFolder(copy).read();
+      long firstMs = contents.job().versions().get(0).firstWindowMs();
+      long savedMs = contents.job().untilMs();
+      assertThat(refusal(old, "totals load", "--from", copy)).contains("already has a job");
+
+      prepare(moved, 2);
+      try (Admin admin = moved.kafka().admin()) {
+        new JobArrival(moved.kafka(), admin, contents.job()).load(id -> dieWhileWriting());
+      } catch (CancellationException killed) {
+        assertThat(JobHistory.read(moved.kafka(), moved.topics())).isEmpty();
+      }
+      assertThat(refusal(moved.startNode())).contains("has not finished");
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("Loaded");
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("already has");
+      assertThat(bill(moved, firstMs, savedMs)).isEqualTo(truth(savedMs));
+
+      send(moved); // In the gap.
+      int port = FreePorts.free();
+      moved.startNodeOn(port);
+      moved.awaitWindows(windows -> !windows.isEmpty());
+      long endMs = (send(moved) / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      moved.awaitBacklogAndWindowsPast(endMs);
+      assertThat(totals(port, firstMs, endMs).findValues("high"))
+          .isNotEmpty()
+          .allMatch(JsonNode::isNull);
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> get(port, "/api/budgets/all").toString().contains("uncounted_input"));
+      assertThat(refusal(moved, "bill", range(moved, firstMs, endMs))).contains("in doubt");
+
+      moved.run("accept", "--from", firstMs, "--to", System.currentTimeMillis());
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () -> assertThat(exact(totals(port, firstMs, endMs))).isEqualTo(truth(endMs)));
+      assertThat(bill(moved, firstMs, endMs)).isEqualTo(truth(endMs));
+      assertThat(refusal(moved, "recount", range(moved, firstMs, endMs)))
+          .contains("another cluster");
+      put(moved, limits, "c1", "{\"most\":1}");
+      await().atMost(Site.PATIENCE).until(() -> alerts(moved).contains("c1"));
+      assertThat(alerts(moved)).containsExactly("c1");
+    }
+  }
+
+  private static void dieWhileWriting() {
+    throw new CancellationException();
+  }
+
+  private void prepare(Site site, int partitions) throws Exception {
+    site.createInput(partitions, "LogAppendTime");
+    try (Admin admin = site.kafka().admin()) {
+      var table = new NewTopic(limits, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+      admin.createTopics(List.of(table)).all().get();
+    }
+    put(site, limits, "c0", "{\"most\":1}");
+  }
+
+  private static void put(Site site, String topic, String key, String value) throws Exception {
+    try (var producer = site.kafka().patient().producer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, key.getBytes(UTF_8), value.getBytes(UTF_8))).get();
+    }
+  }
+
+  /** Gives the stamp of the last event. */
+  private long send(Site site) throws Exception {
+    try (var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      for (int left = 100; left > 0; left--) {
+        String campaign = "c" + random.nextInt(1 + random.nextInt(12));
+        int cost = 2 + random.nextInt(999);
+        byte[] json = "{\"c\":\"%s\",\"cost\":%d}".formatted(campaign, cost).getBytes(UTF_8);
+        byte[] key = {(byte) left};
+        var written = producer.send(new ProducerRecord<>(site.input(), key, json)).get();
+        sent.add(new Event(written.timestamp(), campaign, cost));
+      }
+    }
+    return sent.get(sent.size() - 1).stampMs();
+  }
+
+  private Map<String, Long> truth(long toMs) {
+    return sent.stream()
+        .filter(event -> event.stampMs() < toMs)
+        .collect(groupingBy(Event::campaign, summingLong(Event::cost)));
+  }
+
+  private static Object[] range(Site site, long fromMs, long toMs) {
+    return new Object[] {"--namespace", site.topics().namespace(), "--from", fromMs, "--to", toMs};
+  }
+
+  private static Map<String, Long> bill(Site site, long fromMs, long toMs) {
+    return Site.succeed(site.start("bill", range(site, fromMs, toMs)))
+        .lines()
+        .filter(line -> line.contains(",\"c"))
+        .map(line -> line.replace("\"", "").split(",", -1))
+        .collect(groupingBy(cells -> cells[2], summingLong(cells -> Long.parseLong(cells[3]))));
+  }
+
+  private static String refusal(Site site, String command, Object... options) {
+    return refusal(site.start(command, options));
+  }
+
+  private static String refusal(ChildProcess command) {
+    assertThat(command.awaitExit(Site.PATIENCE)).as(command::output).isEqualTo(1);
+    return command.output();
+  }
+
+  /** Waits until the gateway has every window of the range. */
+  private JsonNode totals(int port, long fromMs, long toMs) {
+    String path = "/api/queries/q/totals?by=c&from=%d&to=%d".formatted(fromMs, toMs);
+    return await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .until(() -> get(port, path), answer -> answer.path("to").asLong() == toMs)
+        .get("rows");
+  }
+
+  private JsonNode get(int port, String path) throws Exception {
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
+    byte[] body = http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body();
+    return JsonRecords.read(body, JsonNode.class);
+  }
+
+  private static Map<String, Long> exact(JsonNode rows) {
+    Map<String, Long> spend = new TreeMap<>();
+    for (JsonNode row : rows) {
+      JsonNode bound = row.at("/measures/spend");
+      assertThat(bound.get("high")).isEqualTo(bound.get("low"));
+      spend.put(row.at("/group/c").asText(), bound.get("low").asLong());
+    }
+    return spend;
+  }
+
+  /** The campaigns that a consumer is told have surely spent their budgets. */
+  private static List<String> alerts(Site site) {
+    List<JsonNode> all = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(site.kafka())) {
+      reader.readAll(
+          site.topics().alerts(),
+          RecordSink.of(record -> all.add(JsonRecords.read(record.value(), JsonNode.class))));
+    }
+    return all.stream()
+        .filter(alert -> alert.path("certainty").asText().equals("surely"))
+        .map(alert -> alert.at("/group/c").asText())
+        .toList();
+  }
+}
