@@ -10,7 +10,6 @@
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
 | HELP-2 | Under `--exact`, one slow reader of dozens makes all fall behind | None |
-| UNIQUE-2 | `weir status` does not say when a query with `unique` or low priority has stopped | None |
 | START-9 | With a million groups, a job that starts under load takes a minute to catch up | None |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
 | J-58 | Input is left unread with no known cause | None |

@@ -8,7 +8,9 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.loss.InputInspection;
+import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.status.NodeStatus;
+import dev.weir.engine.unique.UniqueDecision;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
@@ -104,7 +106,7 @@ public record JobStatusSnapshot(
                 .filter(window -> window.query().equals(lead.name()))
                 .map(window -> health(window, ResultSchedule.of(job, lead)))
                 .toList(),
-            composedEndsMs(job, manifest, windows, sinceMs),
+            ownEndsMs(kafka, job, manifest, windows, sinceMs),
             cluster.deadLetters().recent(nowMs),
             unused,
             false);
@@ -327,19 +329,45 @@ public record JobStatusSnapshot(
     return all;
   }
 
-  /** A window that closed before the results that were read is taken to have been published. */
-  private static Map<String, Long> composedEndsMs(
-      Job job, JobManifest manifest, List<WindowSummary> windows, long sinceMs) {
+  /** A composed window that closed before the results that were read is taken to be published. */
+  private static Map<String, Long> ownEndsMs(
+      KafkaSettings kafka,
+      Job job,
+      JobManifest manifest,
+      List<WindowSummary> windows,
+      long sinceMs) {
     Map<String, Long> ends = new TreeMap<>();
     for (Query query : job.queries()) {
       ResultSchedule schedule = ResultSchedule.of(job, query);
       long firstReadMs = schedule.roundUp(sinceMs - schedule.latenessMs());
-      if (firstReadMs > schedule.firstEndMs(manifest.firstWindowMs())) {
+      if (!query.isDeferred() && firstReadMs > schedule.firstEndMs(manifest.firstWindowMs())) {
         ends.put(query.name(), firstReadMs - schedule.slideMs());
       }
     }
     windows.forEach(window -> ends.merge(window.query(), window.windowEnd(), Math::max));
+    List<Query> silent =
+        job.deferredQueries().stream().filter(its -> !ends.containsKey(its.name())).toList();
+    lastDeferredEndMs(kafka, job, silent, sinceMs)
+        .filter(endMs -> endMs > manifest.firstWindowMs())
+        .ifPresent(endMs -> silent.forEach(query -> ends.put(query.name(), endMs)));
     return ends;
+  }
+
+  /** Such queries may have deadlines of hours, and their decisions are far smaller than results. */
+  private static Optional<Long> lastDeferredEndMs(
+      KafkaSettings kafka, Job job, List<Query> silent, long sinceMs) {
+    List<Long> endsMs = new ArrayList<>();
+    if (!silent.isEmpty()) {
+      long longestMs = silent.stream().mapToLong(Query::deadlineMs).max().orElseThrow();
+      try (var decisions = new DecisionsTopicReader(kafka, new TopicNames(job.namespace()))) {
+        decisions.read(
+            sinceMs - longestMs,
+            TopicNames.uniqueKey(),
+            () -> false,
+            bytes -> UniqueDecision.parse(bytes).ifPresent(its -> endsMs.add(its.endMs())));
+      }
+    }
+    return endsMs.stream().max(Long::compare);
   }
 
   private static WindowHealth health(WindowSummary window, ResultSchedule schedule) {

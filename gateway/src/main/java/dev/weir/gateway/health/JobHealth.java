@@ -63,17 +63,17 @@ public final class JobHealth {
         store.held(leadQuery(), nowMs - ClusterState.TIMELINE_MS - lagMs).stream()
             .map(this::of)
             .toList(),
-        composedEndsMs(nowMs),
+        ownEndsMs(nowMs),
         cluster.deadLetters().recent(nowMs),
         unused(),
         store.job().queries().stream().anyMatch(this::auditAlarm));
   }
 
-  private Map<String, Long> composedEndsMs(long nowMs) {
+  private Map<String, Long> ownEndsMs(long nowMs) {
     Map<String, Long> ends = new HashMap<>();
     for (Query query : store.job().queries()) {
       try {
-        if (query.composition().isPresent()) {
+        if (!query.isOfMergers()) {
           store.latest(query).ifPresent(window -> ends.put(query.name(), window.endMs()));
         }
       } catch (UnanswerableException stillReading) {

@@ -432,6 +432,17 @@ public final class TroubleDetector {
                     .orElse(advice)));
       }
     }
+    List<String> behind = OverdueResults.describeDeferred(job, evidence);
+    if (overdue.isEmpty() && !behind.isEmpty()) {
+      found.add(
+          new Trouble(
+              Cause.RESULTS,
+              Severity.WARNING,
+              "low priority",
+              "Queries of low priority are overdue",
+              String.join(" ", behind) + " Their totals say that they are stale.",
+              "They run in spare CPU on the node that publishes shard 0. Give it more, or see its log."));
+    }
     if (evidence.auditAlarm()) {
       found.add(
           ofResult(

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,8 @@ class UniqueIT {
 
   /** No event comes within this time of another. */
   private static final long NO_COPIES = -1;
+
+  private static final String OVERDUE = "Queries of low priority are overdue";
 
   private static final String FIELDS =
       """
@@ -264,6 +267,35 @@ class UniqueIT {
       assertThat(bill(site, "bill", "billing", fromMs, toMs)).isEqualTo(all);
       assertReplayed(site, changeMs);
       site.verify("--to", changeMs);
+    }
+  }
+
+  @Test
+  void statusNamesAQueryOfLowPriorityThatHasStoppedWhileOthersGoOn() throws Exception {
+    Map<String, Object> transactional =
+        Map.of("transactional.id", "held-" + UUID.randomUUID(), "transaction.timeout.ms", 600_000);
+    try (Site site = new Site(folder, "30s", FIELDS + BILLING + PACING.replace("2s", "20s"));
+        var producer = Impressions.producer(transactional)) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode("--roles=reader,merger");
+      awaitBilledPast(site, 0);
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(site.input(), "{}")).get();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofSeconds(2))
+          .untilAsserted(
+              () ->
+                  assertThat(site.status().troubles())
+                      .filteredOn(trouble -> trouble.headline().equals(OVERDUE))
+                      .anyMatch(trouble -> trouble.detail().contains("of billing")));
+      producer.abortTransaction();
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInterval(Duration.ofSeconds(2))
+          .until(() -> !site.status().problems().contains(OVERDUE));
     }
   }
 
