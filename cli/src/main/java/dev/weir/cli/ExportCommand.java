@@ -1,10 +1,13 @@
 package dev.weir.cli;
 
+import dev.weir.cli.export.ExportStep;
 import dev.weir.cli.export.ExportTopic;
 import dev.weir.cli.export.ExportTurn;
 import dev.weir.cli.export.ExportedQuery;
 import dev.weir.cli.export.FlatRowExporter;
 import dev.weir.cli.export.FlattenersByJobVersion;
+import dev.weir.cli.export.StepExporter;
+import dev.weir.cli.export.StepTopic;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.WorkerThread;
@@ -20,6 +23,7 @@ import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -57,7 +61,8 @@ final class ExportCommand implements Runnable {
   @Option(
       names = "--into",
       paramLabel = "TOPIC",
-      description = "Created if absent. Default: NAMESPACE.rows.QUERY.")
+      description =
+          "Created if absent. Default: NAMESPACE.rows.QUERY, with .STEP after it for --step.")
   private String into;
 
   // Lets Kafka Connect's JDBC sinks load the rows. Off because it repeats the types in every row,
@@ -68,8 +73,22 @@ final class ExportCommand implements Runnable {
       description = "Send the columns' types with each row, as Kafka Connect's JDBC sinks need.")
   private boolean withSchema;
 
+  // Gives a warehouse one row for each group and step, where the default has one for each window:
+  // 360 times fewer at 1h. Off because it hides single windows. Turn it on for reports. See
+  // journal/decisions/export-by-step.md.
+  @Option(
+      names = "--step",
+      paramLabel = "LENGTH",
+      description =
+          "Write each group's total for each such step, like 1h, in place of single windows.")
+  private String stepText;
+
+  /** Null without {@code --step}. */
+  private ExportStep step;
+
   @Override
   public void run() {
+    step = stepText == null ? null : ExportStep.parse(stepText);
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
     JobHistory history = RunningJobOptions.history(kafka, topics);
@@ -80,15 +99,61 @@ final class ExportCommand implements Runnable {
     boolean isNamed = into != null;
     into = outputOf(query);
     TopicClashes.requireFreeOutput(history, topics, into);
+    var job = new JobHistoryFollower(kafka, topics, history);
+    if (step != null) {
+      exportSteps(kafka, job, query, turn);
+      return;
+    }
     if (!isNamed) {
       ExportTopic.requireOwn(kafka, into);
     }
-    var rows =
-        new FlattenersByJobVersion(
-            new JobHistoryFollower(kafka, topics, history), query, withSchema);
+    var rows = new FlattenersByJobVersion(job, query, withSchema);
+    keepTrying(
+        () -> {
+          try (FlatRowExporter exporter =
+              open(
+                  kafka,
+                  manifest.shards(),
+                  rows.shards(),
+                  query,
+                  turn,
+                  (group, id) -> new FlatRowExporter(kafka, topics, rows, into, group, id))) {
+            exporter.run(turn);
+          }
+        });
+  }
+
+  private void exportSteps(
+      KafkaSettings kafka, JobHistoryFollower job, String query, ExportTurn turn) {
+    Job last =
+        job.get().versions().stream()
+            .map(job.get()::outline)
+            .filter(version -> version.queries().stream().anyMatch(its -> its.name().equals(query)))
+            .reduce((earlier, later) -> later)
+            .orElseThrow();
+    StepExporter.requireFit(last, query, step);
+    var target = new StepTopic.Target(query, step.ms(), into, withSchema);
+    try (var exporter = new StepExporter(kafka, job, target)) {
+      keepTrying(
+          () -> {
+            try (StepTopic topic =
+                open(
+                    kafka,
+                    1,
+                    1,
+                    query,
+                    turn,
+                    (group, id) -> new StepTopic(kafka, target, group, id, turn))) {
+              exporter.run(topic);
+            }
+          });
+    }
+  }
+
+  private void keepTrying(Runnable export) {
     while (true) {
-      try (FlatRowExporter exporter = open(kafka, rows, manifest, query, turn)) {
-        exporter.run(turn);
+      try {
+        export.run();
       } catch (KafkaException e) {
         requirePassing(e);
         LOG.warn("Starting again from the last commit, after {}", e.toString());
@@ -98,11 +163,15 @@ final class ExportCommand implements Runnable {
   }
 
   private String outputOf(String query) {
-    return into != null ? into : jobOptions.topics().namespace() + ".rows." + query;
+    return into != null ? into : jobOptions.topics().namespace() + ".rows." + nameOf(query);
+  }
+
+  private String nameOf(String query) {
+    return step == null ? query : query + "." + step;
   }
 
   private String groupOf(String query, Uuid outputId) {
-    return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), query, outputId);
+    return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), nameOf(query), outputId);
   }
 
   /** Whether this command has exported a query. With {@code --into}, any export there counts. */
@@ -118,32 +187,36 @@ final class ExportCommand implements Runnable {
   }
 
   /** A topic that is deleted and made again has a new id, and so is filled from the start. */
-  private FlatRowExporter open(
+  private <T> T open(
       KafkaSettings kafka,
-      FlattenersByJobVersion rows,
-      JobManifest manifest,
+      int partitionsIfNew,
+      int partitionsUsed,
       String query,
-      ExportTurn turn) {
+      ExportTurn turn,
+      BiFunction<String, TransactionalId, T> ofGroup) {
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      Uuid topicId = create(admin, manifest.shards());
-      TopicNames topics = jobOptions.topics();
+      Uuid topicId = create(admin, partitionsIfNew);
       String name = groupOf(query, topicId);
       if (!turn.take(admin, name)) {
         throw new SetupException("Another export to %s has taken over.".formatted(into));
       }
       var id =
           new TransactionalId(
-              kafka, admin, name, TransactionalId.partitionsOf(rows.shards(), into));
-      return new FlatRowExporter(kafka, topics, rows, into, name, id);
+              kafka, admin, name, TransactionalId.partitionsOf(partitionsUsed, into));
+      return ofGroup.apply(name, id);
     }
   }
 
-  private Uuid create(Admin admin, int shards) {
+  private Uuid create(Admin admin, int partitions) {
     int replicas =
         describe(admin, jobOptions.topics().results()).partitions().get(0).replicas().size();
     try {
       NewTopic topic =
-          new NewTopic(into, shards, (short) replicas).configs(Map.of(TopicSpec.FLUSH, "1"));
+          new NewTopic(into, partitions, (short) replicas)
+              .configs(
+                  step == null
+                      ? Map.of(TopicSpec.FLUSH, "1")
+                      : Map.of(TopicSpec.FLUSH, "1", "cleanup.policy", "compact"));
       return KafkaFutures.await(admin.createTopics(List.of(topic)).topicId(into));
     } catch (TopicExistsException | AuthorizationException mayExist) {
       return describe(admin, into).topicId();

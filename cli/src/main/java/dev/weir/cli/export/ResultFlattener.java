@@ -6,12 +6,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.cli.export.FlatColumns.ColumnType;
 import dev.weir.cli.watch.RawResultRecord;
-import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
@@ -20,16 +18,10 @@ import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.kafka.JsonRecords;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 
 /**
@@ -91,31 +83,17 @@ public final class ResultFlattener {
     }
   }
 
-  /** Kafka Connect's types, under the names that its JSON converter uses. */
-  private enum Type {
-    STRING,
-    INT64,
-    DOUBLE,
-    BOOLEAN
-  }
-
-  private record Column(String name, Type type, Function<JsonNode, JsonNode> read) {}
-
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final ObjectMapper EXACT =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-  private static final String ID = "id";
-  private static final String SOURCE = "source";
+  private static final String SOURCE = FlatColumns.SOURCE;
 
   private final String query;
   private final double least;
   private final List<String> measures;
   private final boolean hasJsonRows;
   private final long sharesStartsBeforeMs;
-  private final List<Column> columns = new ArrayList<>();
-  private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
-  private final Map<String, String> highByLow = new HashMap<>();
-  private final Optional<ObjectNode> schema;
+  private final FlatColumns columns;
   private LongPredicate isMisread = windowMs -> false;
 
   /**
@@ -130,42 +108,26 @@ public final class ResultFlattener {
     least = job.leastOf(query);
     measures = query.columns().stream().map(ResultColumn::name).toList();
     hasJsonRows = job.output().hasJsonRows();
-    copy(Type.STRING, "kind", "basis");
-    copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");
-    copy(Type.DOUBLE, "confidence");
-    copy(Type.BOOLEAN, "degraded", "late");
-    add("reasons", Type.STRING, ResultFlattener::reasons);
-    for (Field field : job.groupFields(query.stated())) {
-      Type type =
-          switch (field.type()) {
-            case TEXT, DECIMAL -> Type.STRING;
-            case INTEGER, TIMESTAMP -> Type.INT64;
-            case BOOLEAN -> Type.BOOLEAN;
-          };
-      add(field.name(), type, record -> record.path("group").path(field.name()));
-    }
-    for (ResultColumn measure : query.columns()) {
-      String name = measure.name();
-      add(name, Type.DOUBLE, record -> bound(record, name).path("estimate"));
-      highByLow.put(
-          add(name + "_low", Type.DOUBLE, record -> bound(record, name).path("low")),
-          add(name + "_high", Type.DOUBLE, record -> bound(record, name).path("high")));
-    }
+    columns = new FlatColumns(withSchema);
+    columns.copy(ColumnType.STRING, "kind", "basis");
+    columns.copy(ColumnType.INT64, "window_start", "window_end", "shard", "shards", "rows");
+    columns.copy(ColumnType.DOUBLE, "confidence");
+    columns.copy(ColumnType.BOOLEAN, "degraded", "late");
+    columns.addAnswer(job.groupFields(query.stated()), measures);
     if (query.isSelective()) {
-      add(
+      columns.add(
           "uncertain",
-          Type.BOOLEAN,
+          ColumnType.BOOLEAN,
           record -> NODES.booleanNode(record.path("uncertain").asBoolean()));
     }
     if (query.isInEventTime()) {
-      copy(Type.INT64, "events_late", "events_wild");
+      columns.copy(ColumnType.INT64, "events_late", "events_wild");
     }
     if (byArrival) {
-      copy(Type.STRING, "cut_by");
+      columns.copy(ColumnType.STRING, "cut_by");
     }
     boolean cumulates = ResultSchedule.of(job, query).windows().kind() == WindowSpec.Kind.CUMULATE;
     sharesStartsBeforeMs = cumulates ? Long.MAX_VALUE : otherWindowsUntilMs;
-    schema = withSchema ? Optional.of(schema()) : Optional.empty();
   }
 
   /** Takes the bounds from the windows, given by their starts, that are unverified. */
@@ -192,60 +154,19 @@ public final class ResultFlattener {
     if (columns.hasNonNull("basis")) {
       columns.put("basis", "extrapolated");
     }
-    highByLow.forEach(
-        (low, high) -> {
-          if (columns.has(low)) {
-            columns.put(low, Double.isFinite(least) ? least : null).putNull(high);
-          }
-        });
+    this.columns
+        .highByLow()
+        .forEach(
+            (low, high) -> {
+              if (columns.has(low)) {
+                columns.put(low, Double.isFinite(least) ? least : null).putNull(high);
+              }
+            });
     return Optional.of(copy);
   }
 
   boolean hasJsonRows() {
     return hasJsonRows;
-  }
-
-  private void copy(Type type, String... members) {
-    for (String member : members) {
-      add(member, type, record -> record.path(member));
-    }
-  }
-
-  /** Databases ignore case, and a job is free to call a field {@code source} or {@code Kind}. */
-  private String add(String wanted, Type type, Function<JsonNode, JsonNode> read) {
-    String name = wanted;
-    while (!names.add(name.toLowerCase(Locale.ROOT))) {
-      name += "_";
-    }
-    columns.add(new Column(name, type, read));
-    return name;
-  }
-
-  private static JsonNode bound(JsonNode record, String measure) {
-    return record.path(record.has("measures") ? "measures" : "unlisted").path(measure);
-  }
-
-  private static JsonNode reasons(JsonNode record) {
-    List<String> reasons = record.path("reasons").valueStream().map(JsonNode::asText).toList();
-    return reasons.isEmpty()
-        ? MissingNode.getInstance()
-        : NODES.textNode(String.join(",", reasons));
-  }
-
-  private ObjectNode schema() {
-    ObjectNode struct = NODES.objectNode().put("type", "struct").put("name", "weir.row");
-    ArrayNode fields = struct.putArray("fields");
-    for (String name : List.of(ID, SOURCE)) {
-      fields.addObject().put("field", name).put("type", "string");
-    }
-    for (Column column : columns) {
-      fields
-          .addObject()
-          .put("field", column.name())
-          .put("type", column.type().name().toLowerCase(Locale.ROOT))
-          .put("optional", true);
-    }
-    return struct;
   }
 
   /**
@@ -299,15 +220,7 @@ public final class ResultFlattener {
     String window = result.windowStart() + (sharesStart ? "-" + result.windowEnd() : "");
     String from = nameOf(source == Source.SUPERSEDED ? Source.CORRECTION : source);
     String key = window + "-" + from + "-" + record.path("shard").asInt() + "-" + group;
-    ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, nameOf(source));
-    for (Column column : columns) {
-      row.set(column.name(), typed(column.read().apply(record), column.type()));
-    }
-    if (schema.isEmpty()) {
-      return new Row(key, row);
-    }
-    ObjectNode envelope = NODES.objectNode().set("schema", schema.get());
-    return new Row(key, envelope.set("payload", row));
+    return new Row(key, columns.valueOf(key, nameOf(source), record));
   }
 
   private static String nameOf(Source source) {
@@ -321,26 +234,5 @@ public final class ResultFlattener {
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Only junk has a huge exponent, which could not be written out. */
-  private static String text(JsonNode value) {
-    return value.isBigDecimal() && Math.abs(value.decimalValue().scale()) < 100
-        ? value.decimalValue().toPlainString()
-        : value.asText();
-  }
-
-  /** One value that a database refuses would stop a sink, and PostgreSQL refuses NUL in text. */
-  private static JsonNode typed(JsonNode value, Type type) {
-    JsonNode nothing = NODES.nullNode();
-    return switch (type) {
-      case STRING ->
-          value.isValueNode() && !value.isNull()
-              ? NODES.textNode(text(value).replace('\0', '\uFFFD'))
-              : nothing;
-      case INT64 -> value.isIntegralNumber() && value.canConvertToLong() ? value : nothing;
-      case DOUBLE -> value.isNumber() ? value : nothing;
-      case BOOLEAN -> value.isBoolean() ? value : nothing;
-    };
   }
 }

@@ -36,6 +36,8 @@ final class LiveResultFollower implements AutoCloseable {
 
   private static final long RECENT_MS = 2 * 60_000;
 
+  private static final long ROLLUPS_APART_MS = 10_000;
+
   /** Long enough to ride out a change of leader. */
   private static final long STALE_MS = 5000;
 
@@ -48,7 +50,9 @@ final class LiveResultFollower implements AutoCloseable {
   private final TopicNames topics;
   private final ResultStore store;
 
-  private final LongSupplier clock;
+  /** The log's clock, by which it saves and deletes. Empty if it only reads. */
+  private final Optional<LongSupplier> savingClock;
+
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
   private final ResultReaderFactory readers;
@@ -104,7 +108,7 @@ final class LiveResultFollower implements AutoCloseable {
       ResultTopicIds origin,
       ResultStore store,
       JobHistoryFollower history,
-      LongSupplier clock,
+      Optional<LongSupplier> savingClock,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
@@ -115,7 +119,7 @@ final class LiveResultFollower implements AutoCloseable {
 
     rollups = new RollupTopics(kafka, topics, history.get().first().id());
     firstShards = history.get().versions().get(0).shards();
-    this.clock = clock;
+    this.savingClock = savingClock;
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;
   }
@@ -243,10 +247,17 @@ final class LiveResultFollower implements AutoCloseable {
     var recounted = new RecountFollower(kafka, store, readers, () -> addedAsOfMs);
     recounts = run("weir-recounts", recounted);
     LongSupplier allAddedAsOfMs = () -> Math.min(addedAsOfMs, recounted.addedAsOfMs());
-    saver = new SnapshotSaver(store, sums, rollups, clock, allAddedAsOfMs);
-    run("weir-saver", RetryingThread.undying(saver));
     var past = new KafkaPastResults(kafka, store.shards(), readers, new CpuShare(rebuildCpus));
     run("weir-gaps", RetryingThread.undying(new GapSearches(store, past)));
+    run("weir-runs", this::mergeRuns);
+    savingClock.ifPresentOrElse(
+        clock -> startSaving(clock, allAddedAsOfMs),
+        () -> run("weir-rollups", this::followRollups));
+  }
+
+  private void startSaving(LongSupplier clock, LongSupplier allAddedAsOfMs) {
+    saver = new SnapshotSaver(store, sums, rollups, clock, allAddedAsOfMs);
+    run("weir-saver", RetryingThread.undying(saver));
     var expiry =
         new ExpiryWatch(
             kafka,
@@ -255,7 +266,14 @@ final class LiveResultFollower implements AutoCloseable {
             clock,
             allAddedAsOfMs);
     run("weir-expiry", RetryingThread.undying(expiry));
-    run("weir-runs", this::mergeRuns);
+  }
+
+  /** It may let go of old sums only once it knows that they are saved. */
+  private void followRollups() throws InterruptedException {
+    while (true) {
+      Thread.sleep(ROLLUPS_APART_MS);
+      store.archive().setWritten(rollups.readIndexInto(store.archive()));
+    }
   }
 
   private void mergeRuns() throws InterruptedException {

@@ -6,6 +6,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -41,10 +42,32 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
       LongSupplier clock,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
+    this(
+        kafka,
+        store,
+        found ->
+            new LiveResultFollower(
+                kafka, found, store, history, Optional.of(clock), rebuildCpus, onWindow));
+  }
+
+  private StoreRebuildSupervisor(
+      KafkaSettings kafka,
+      ResultStore store,
+      Function<ResultTopicIds, LiveResultFollower> starting) {
     this.kafka = kafka;
     this.store = store;
-    starting =
-        found -> new LiveResultFollower(kafka, found, store, history, clock, rebuildCpus, onWindow);
+    this.starting = starting;
+  }
+
+  /** For a command, which takes the rollups that gateways save, and writes and deletes nothing. */
+  public static StoreRebuildSupervisor readOnly(
+      KafkaSettings kafka, ResultStore store, JobHistoryFollower history) {
+    return new StoreRebuildSupervisor(
+        kafka,
+        store,
+        found ->
+            new LiveResultFollower(
+                kafka, found, store, history, Optional.empty(), () -> 1, () -> {}));
   }
 
   public void start() {

@@ -49,7 +49,7 @@ record QuarterSummary(
     return new QuarterSummary(
         windows.firstKey(),
         windows.lastKey(),
-        all.stream().mapToLong(entry -> 1 + entry.recounts()).sum(),
+        progressOf(windows.values()),
         QuarterHourSums.counts(windows.values(), shards),
         WindowIndexEntry.eventsOf(windows.values()),
         all.stream()
@@ -75,6 +75,10 @@ record QuarterSummary(
         .filter(edges -> !edges.isSound())
         .findAny()
         .orElse(WindowEdges.SOUND);
+  }
+
+  static long progressOf(Collection<List<WindowIndexEntry>> windows) {
+    return windows.stream().flatMap(List::stream).mapToLong(entry -> 1 + entry.recounts()).sum();
   }
 
   static long copiesInDoubtOf(Collection<List<WindowIndexEntry>> windows) {

@@ -245,6 +245,15 @@ final class QueryAcrossVersions {
         .reduce(WindowCountsByCertainty.NONE, WindowCountsByCertainty::plus);
   }
 
+  RangeTotals.Inputs inputsOf(long fromMs, long toMs) {
+    List<Part> parts = parts(fromMs, toMs);
+    return new RangeTotals.Inputs(
+        counts(fromMs, toMs),
+        unusedFor(fromMs, toMs),
+        parts.stream().mapToLong(its -> its.history.facts().uses(its.fromMs, its.toMs)).sum(),
+        parts.stream().anyMatch(its -> its.history.isMisreadIn(its.fromMs, its.toMs)));
+  }
+
   /** The unused events that a range may lack. Any version may have counted them. */
   UnusedEvents unusedFor(long fromMs, long toMs) {
     return unusedFor(fromMs, toMs, LateEventAccount.NEVER_MS);

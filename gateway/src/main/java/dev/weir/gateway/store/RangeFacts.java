@@ -77,6 +77,17 @@ record RangeFacts(
         .orElse(quarter.counts());
   }
 
+  /** How many results, recounts and corrections a range's windows have had, from all shards. */
+  long uses(long fromMs, long toMs) {
+    return periods.summaries(fromMs, toMs).stream()
+        .mapToLong(
+            quarter ->
+                divided(quarter, fromMs, toMs)
+                    .map(its -> QuarterSummary.progressOf(its.windows(fromMs, toMs)))
+                    .orElse(quarter.progress()))
+        .sum();
+  }
+
   RangeEvents events(long fromMs, long toMs) {
     return periods.summaries(fromMs, toMs).stream()
         .map(

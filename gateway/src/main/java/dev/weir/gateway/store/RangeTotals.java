@@ -36,6 +36,14 @@ public final class RangeTotals {
   /** The totals of a range, and what holds for all of them. */
   public record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts, UnusedEvents unused) {}
 
+  /**
+   * What a range's totals are made from. They stay the same while this does.
+   *
+   * @param uses how many results, recounts and corrections its windows have had
+   */
+  public record Inputs(
+      WindowCountsByCertainty counts, UnusedEvents unused, long uses, boolean isMisread) {}
+
   /** Those that were worked out since the store last changed. Guarded by the store. */
   private final Map<Asked, RangeContributions> knownSpans = new HashMap<>();
 
@@ -115,6 +123,13 @@ public final class RangeTotals {
   /** The store calls this, with its lock, at every change. */
   void forgetSpans() {
     knownSpans.clear();
+  }
+
+  /** It needs no rows. */
+  public Inputs inputsOf(Query query, long fromMs, long toMs) {
+    synchronized (store) {
+      return totalled(query, fromMs).inputsOf(fromMs, toMs);
+    }
   }
 
   /** The late and invalid events that a range may lack. */

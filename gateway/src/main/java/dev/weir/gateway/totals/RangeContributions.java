@@ -246,6 +246,11 @@ public final class RangeContributions {
     return slices;
   }
 
+  /** The total of any one group that has no row in it. */
+  public GroupTotal ofAbsentGroup() {
+    return TotalsAccumulator.ofAbsentGroup(rules, this);
+  }
+
   /** The totals, in a form to which later spans can be added. */
   public TotalsAccumulator running(GroupFilter filter, int... by) {
     TotalsAccumulator running = new TotalsAccumulator(rules, filter, by);

@@ -344,6 +344,14 @@ public final class TotalsAccumulator {
     sketchesByKey.forEach((key, its) -> byKey.get(key).sketches.add(its));
   }
 
+  static GroupTotal ofAbsentGroup(TotalsRules rules, RangeContributions span) {
+    int[] by = IntStream.range(0, rules.groupFields()).toArray();
+    var noRows = new RowSelection(GroupFilter.ALL, new byte[0], new byte[0]);
+    var totals = new TotalsAccumulator(rules, GroupFilter.ALL, noRows, by);
+    totals.add(span);
+    return totals.withoutRows(new GroupKeyValues(new String[by.length]));
+  }
+
   /** The total of a key that has had no row. */
   public GroupTotal withoutRows(GroupKeyValues key) {
     return finish(new Parts(rules, key, unlisted));

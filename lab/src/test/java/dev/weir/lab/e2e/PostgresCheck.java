@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,66 @@ class PostgresCheck {
         System.out.println(
             database.sql("SELECT source, basis, count(*) FROM pacing_rows GROUP BY 1, 2"));
         System.out.println(database.sql("SELECT what, count(*) FROM seen GROUP BY 1"));
+      }
+    }
+  }
+
+  @Test
+  void totalsByStepEndExactThoughWindowsWereSampledAndTheExportAndTheSinkCrash() throws Exception {
+    try (Site site = new Site(folder, "2s", JobFile.defaultText() + "\nshards: 2\n");
+        Postgres database = new Postgres(folder)) {
+      database.sql(Files.readString(RECIPE.resolve("totals.sql")));
+      site.createInput(4, "LogAppendTime");
+      ChildProcess starved = site.startNode("--cpus", 0.05);
+      long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
+      ChildProcess load =
+          site.start(
+              "generate",
+              "--topic=" + site.input(),
+              "--rate=30000",
+              "--campaigns=200",
+              "--scenario=steady",
+              "--duration=0",
+              "--max-lag=60");
+      ChildProcess exporter = ExportIT.export(site, "--with-schema", "--step=20s");
+      UnaryOperator<String> bySteps =
+          sink ->
+              sink.replace(".rows.pacing", ".rows.pacing.20s")
+                  .replace("pacing_rows", "pacing_step_rows");
+      String inexact = "SELECT count(*) FROM pacing_steps WHERE complete AND basis <> 'exact'";
+      try (ChildProcess killed = connect(site, database, bySteps)) {
+        await().atMost(Site.PATIENCE).until(() -> !database.sql(inexact).equals(List.of("0")));
+        exporter.kill();
+        killed.kill();
+      }
+      load.stop(Duration.ofSeconds(30));
+      long toMs = System.currentTimeMillis() / 20_000 * 20_000 + 20_000;
+      ExportIT.export(site, "--with-schema", "--step=20s");
+      starved.kill();
+      site.startNode();
+      site.awaitWindowsPast(toMs);
+
+      try (ChildProcess connect = connect(site, database, bySteps)) {
+        site.verify("--wait-for-recounts", 110);
+        List<String> exact =
+            BillsIT.rowsOf(site.run("recount", "--from", fromMs, "--to", toMs))
+                .map(line -> line.replace("\"", "").split(",", -1))
+                .map(cells -> String.join("|", cells[2], cells[3], cells[4], cells[4]))
+                .toList();
+        String sums =
+            "SELECT campaign_id, region, sum(spend_low)::bigint, sum(spend_high)::bigint FROM pacing_steps GROUP BY 1, 2";
+        await()
+            .atMost(Site.PATIENCE)
+            .pollInterval(Duration.ofSeconds(2))
+            .untilAsserted(
+                () ->
+                    assertThat(database.sql(sums))
+                        .as(connect.lastLines(5))
+                        .hasSameElementsAs(exact));
+        assertThat(database.sql(inexact)).containsExactly("0");
+        System.out.println(
+            database.sql(
+                "SELECT source, kind, basis, count(*) FROM pacing_step_rows GROUP BY 1, 2, 3"));
       }
     }
   }
@@ -239,6 +300,11 @@ class PostgresCheck {
   }
 
   private ChildProcess connect(Site site, Postgres database) throws IOException {
+    return connect(site, database, UnaryOperator.identity());
+  }
+
+  private ChildProcess connect(Site site, Postgres database, UnaryOperator<String> editSink)
+      throws IOException {
     String worker =
         """
         bootstrap.servers=%s
@@ -262,7 +328,7 @@ class PostgresCheck {
             InstallDirectory.path().resolve(".weir/tools/connect") + "/*",
             "org.apache.kafka.connect.cli.ConnectStandalone",
             site.write("worker.properties", worker).toString(),
-            site.write("sink.properties", sink).toString());
+            site.write("sink.properties", editSink.apply(sink)).toString());
     return ChildProcess.start(command, folder.resolve("connect.log"));
   }
 

@@ -1,0 +1,204 @@
+package dev.weir.gateway.step;
+
+import dev.weir.core.job.Query;
+import dev.weir.core.job.WindowArithmetic;
+import dev.weir.gateway.row.UnanswerableException;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.StoredVersions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a table of one query's totals by step the same as a store's. It needs to be told of no
+ * change: it compares what each step's totals rest on with what they rested on when they were
+ * written, and writes all of a step again if its totals then differ. One thread owns an instance.
+ */
+public final class StepSweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(StepSweeper.class);
+
+  /** A sweep looks at so many of the latest steps, and at as many of the older ones. */
+  private static final int STEPS_AT_ONCE = 100;
+
+  private static final long OLD_STEPS_REST_MS = 60_000;
+
+  /** A step that keeps changing is written twelve times in its length, or this often. */
+  private static final long LONGEST_REFRESH_MS = 300_000;
+
+  private static final int REFRESHES_OF_A_STEP = 12;
+
+  /** Where steps are written. */
+  public interface Table {
+    Optional<StepMark> markOf(Step step);
+
+    /** Replaces all that it has of a step. */
+    void write(StepTotals totals, StepMark mark);
+
+    /** Takes a new mark for a step whose totals are as they were. It need not be durable. */
+    void confirm(Step step, StepMark mark);
+  }
+
+  /** The query's last version of those that totals add up across, and the windows of them all. */
+  private record Lineage(Query last, long fromMs, long toMs) {}
+
+  private final ResultStore store;
+  private final StoredVersions versions;
+  private final String query;
+  private final long stepMs;
+  private final Table table;
+
+  /** By its id, the time before which a step that was just added up is left to drift. */
+  private final Map<String, Long> restsUntilMs = new HashMap<>();
+
+  private long nextOldMs;
+  private long oldStepsDueMs;
+  private boolean hasWarned;
+
+  public StepSweeper(ResultStore store, String query, long stepMs, Table table) {
+    this.store = store;
+    this.query = query;
+    this.stepMs = stepMs;
+    this.table = table;
+    versions = store.versions();
+  }
+
+  /**
+   * Brings some steps up to date, and says whether older ones are waiting.
+   *
+   * @param nowMs by any steady clock that is not negative
+   * @throws UnanswerableException if a step has more groups than the heap can add up
+   */
+  public boolean sweep(long nowMs) {
+    List<Lineage> lineages = ifAnswerable(this::lineages).orElse(List.of());
+    if (lineages.isEmpty()) {
+      return false;
+    }
+    restsUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
+    long firstMs = WindowArithmetic.floor(lineages.get(0).fromMs, stepMs);
+    long endMs = lineages.stream().mapToLong(Lineage::toMs).max().orElseThrow();
+    long recentMs =
+        Math.max(firstMs, WindowArithmetic.floor(endMs, stepMs) - STEPS_AT_ONCE * stepMs);
+    sweep(lineages, recentMs, endMs, nowMs);
+    if (nowMs < oldStepsDueMs) {
+      return false;
+    }
+    long fromMs = Math.max(firstMs, nextOldMs);
+    nextOldMs = Math.min(recentMs, fromMs + STEPS_AT_ONCE * stepMs);
+    sweep(lineages, fromMs, nextOldMs, nowMs);
+    if (nextOldMs < recentMs) {
+      return true;
+    }
+    nextOldMs = 0;
+    oldStepsDueMs = nowMs + OLD_STEPS_REST_MS;
+    return false;
+  }
+
+  private void sweep(List<Lineage> lineages, long fromMs, long toMs, long nowMs) {
+    for (long startMs = fromMs; startMs < toMs; startMs += stepMs) {
+      for (Lineage lineage : lineages) {
+        stepOf(lineage, startMs).ifPresent(step -> update(step, nowMs));
+      }
+    }
+  }
+
+  /** Those that have had a window, oldest first. */
+  private List<Lineage> lineages() {
+    Map<Long, Query> lastByStart = new TreeMap<>();
+    for (int version = 1; version <= versions.count(); version++) {
+      versions.job(version).orElseThrow().queries().stream()
+          .filter(each -> each.name().equals(query))
+          .forEach(each -> lastByStart.put(versions.firstPositionMs(each), each));
+    }
+    List<Lineage> all = new ArrayList<>();
+    lastByStart.forEach(
+        (fromMs, last) ->
+            store.latestEndMs(last).ifPresent(toMs -> all.add(new Lineage(last, fromMs, toMs))));
+    return all;
+  }
+
+  private Optional<Step> stepOf(Lineage lineage, long startMs) {
+    long endMs = startMs + stepMs;
+    long fromMs =
+        Math.max(lineage.fromMs, versions.scheduleAt(lineage.last, startMs).roundUp(startMs));
+    long lastMs = versions.scheduleAt(lineage.last, endMs).roundUp(endMs);
+    long toMs = Math.min(lineage.toMs, lastMs);
+    boolean isOver = toMs == lastMs || publisherAt(lineage, toMs).isEmpty();
+    return publisherAt(lineage, toMs - 1)
+        .filter(
+            its -> fromMs < toMs && !versions.rulesOfSaved(versions.keyOf(its)).names().isEmpty())
+        .map(its -> new Step(its, startMs, endMs, fromMs, toMs, isOver));
+  }
+
+  private Optional<Query> publisherAt(Lineage lineage, long timeMs) {
+    return versions
+        .publisherOf(query, timeMs)
+        .filter(its -> versions.firstPositionMs(its) == lineage.fromMs);
+  }
+
+  private void update(Step step, long nowMs) {
+    Optional<StepMark> written = table.markOf(step);
+    StepMark mark = ifAnswerable(() -> markOf(step)).orElse(null);
+    if (mark == null || written.filter(old -> !callsForNew(old, mark, step)).isPresent()) {
+      return;
+    }
+    // The store may have changed since. The next sweep then finds the mark out of date.
+    StepTotals totals = ifAnswerable(() -> StepTotals.of(store, step)).orElse(null);
+    if (totals == null) {
+      return;
+    }
+    StepMark next = mark.with(totals);
+    if (written.filter(old -> old.totals() == next.totals()).isPresent()) {
+      table.confirm(step, next);
+    } else {
+      table.write(totals, next);
+    }
+    // The first correction of a settled step goes out at once, but late events may keep coming.
+    boolean hasJustSettled =
+        next.isComplete() && next.isExact() && written.filter(old -> old.driftsTo(next)).isEmpty();
+    long restMs = hasJustSettled ? 0 : Math.min(LONGEST_REFRESH_MS, stepMs / REFRESHES_OF_A_STEP);
+    restsUntilMs.put(step.id(), nowMs + restMs);
+  }
+
+  /** The table may know of windows whose results and rollups Kafka has lost since. */
+  private boolean callsForNew(StepMark old, StepMark now, Step step) {
+    return old.inputs() != now.inputs()
+        && old.windows() <= now.windows()
+        && !(old.driftsTo(now) && restsUntilMs.containsKey(step.id()));
+  }
+
+  private StepMark markOf(Step step) {
+    var inputs = store.totals().inputsOf(step.query(), step.fromMs(), step.toMs());
+    return StepMark.of(
+        step, StepTotals.digestOf(List.of(inputs, step.toMs(), step.isOver())), inputs.counts());
+  }
+
+  /** Empty if the store is still reading what that needs, or can no longer get it. */
+  private <T> Optional<T> ifAnswerable(Supplier<T> question) {
+    while (true) {
+      try {
+        return Optional.of(question.get());
+      } catch (UnanswerableException notYet) {
+        UnanswerableException refusal = notYet.read().orElse(null);
+        if (refusal != null) {
+          passOver(refusal);
+          return Optional.empty();
+        }
+      }
+    }
+  }
+
+  private void passOver(UnanswerableException refusal) {
+    if (refusal.why() == UnanswerableException.Why.TOO_LARGE) {
+      throw refusal;
+    } else if (refusal.why() == UnanswerableException.Why.FORGOTTEN && !hasWarned) {
+      hasWarned = true;
+      LOG.warn("Some old steps are left as they are, or left out: {}", refusal.getMessage());
+    }
+  }
+}
