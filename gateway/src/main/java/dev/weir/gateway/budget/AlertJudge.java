@@ -37,6 +37,8 @@ public final class AlertJudge {
   private final Deque<List<Allotment>> sweep = new ArrayDeque<>();
 
   private BudgetTable table;
+  private List<Allotment> all;
+  private long editionOfAll;
   private long screenedToMs;
   private long recountsSeen;
   private long sweptRevision;
@@ -93,7 +95,12 @@ public final class AlertJudge {
   }
 
   private List<Allotment> allRows() {
-    return table.select(GroupFilter.ALL);
+    long edition = table.edition();
+    if (edition != editionOfAll) {
+      all = table.select(GroupFilter.ALL);
+      editionOfAll = edition;
+    }
+    return all;
   }
 
   /** Rows that are waiting already keep their place, so that the queue cannot outgrow the table. */

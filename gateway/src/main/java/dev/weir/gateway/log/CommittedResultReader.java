@@ -86,7 +86,7 @@ final class CommittedResultReader {
   private void release(int shard) {
     PartitionTransactions open = shards.get(shard);
     List<ShardResult> free = open.release();
-    if (!open.awaitsReceipts()) {
+    if (!open.awaitsReceipts() && !open.isSorting()) {
       awaitingSinceMs[shard] = Long.MAX_VALUE;
     } else if (!free.isEmpty() || awaitingSinceMs[shard] == Long.MAX_VALUE) {
       awaitingSinceMs[shard] = BatchFollower.nowMs();
@@ -94,6 +94,12 @@ final class CommittedResultReader {
     if (!free.isEmpty()) {
       onCommit.accept(free);
     }
+  }
+
+  /** Gives out what other threads have finished, and says whether they have more to finish. */
+  boolean releaseSorted() {
+    IntStream.range(0, starts.length).filter(s -> shards.get(s).isSorting()).forEach(this::release);
+    return shards.stream().anyMatch(PartitionTransactions::isSorting);
   }
 
   /**
@@ -111,7 +117,7 @@ final class CommittedResultReader {
     }
   }
 
-  /** Since when, by {@link BatchFollower#nowMs}, a result has awaited its receipt; or never. */
+  /** Since when, by {@link BatchFollower#nowMs}, a result has awaited its receipt or its sorting; or never. */
   long awaitingSinceMs() {
     return Arrays.stream(awaitingSinceMs).min().orElseThrow();
   }

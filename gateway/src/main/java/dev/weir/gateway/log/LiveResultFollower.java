@@ -44,6 +44,9 @@ final class LiveResultFollower implements AutoCloseable {
   /** For this long after a window, the CPU is left to its subscribers. */
   private static final long DELIVERY_MS = 600;
 
+  /** How often it looks whether other threads have sorted a committed result. */
+  private static final long SORTING_MS = 5;
+
   private final KafkaSettings kafka;
   private final LastEpochs epochs = new LastEpochs();
   private final ResultTopicIds origin;
@@ -162,7 +165,8 @@ final class LiveResultFollower implements AutoCloseable {
         new BatchFollower(kafka, topics.results(), positions, epochs, resultReader::take)) {
       while (true) {
         RetryingThread.stopIfClosed();
-        results.poll(shard -> true, BatchFollower.WAIT_MS);
+        boolean isSorting = resultReader.releaseSorted();
+        results.poll(shard -> true, isSorting ? SORTING_MS : BatchFollower.WAIT_MS);
         noteProgress(results);
 
         readers.catchUp();

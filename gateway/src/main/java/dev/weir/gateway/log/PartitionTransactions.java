@@ -1,4 +1,7 @@
 package dev.weir.gateway.log;
+import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.gateway.row.ShardResult;
@@ -27,8 +30,13 @@ import java.util.stream.LongStream;
 final class PartitionTransactions {
   private record Open(ShardResultParser parser, int epoch, long firstOffset) {}
 
+  private record Committed(Open open, long atMs) {}
+
   private final boolean streamed;
   private final Map<Long, Open> byProducer = new HashMap<>();
+
+  /** Those whose rows other threads are still sorting, and any that were committed after them. */
+  private final Queue<Committed> unfinished = new ArrayDeque<>();
 
   /** Committed, but with no receipt yet, or behind an undecided result of the same query. */
   private final List<ShardResult> held = new ArrayList<>();
@@ -63,9 +71,22 @@ final class PartitionTransactions {
   void commit(long producerId, long committedMs) {
     Open ended = byProducer.remove(producerId);
     if (ended != null) {
-      lastTornOffset = Math.max(lastTornOffset, ended.parser.lastTornOffset());
-      held.addAll(ended.parser.commit(committedMs));
+      unfinished.add(new Committed(ended, committedMs));
+      takeFinished();
     }
+  }
+
+  private void takeFinished() {
+    while (isSorting() && !unfinished.element().open.parser.isBusy()) {
+      Committed next = unfinished.remove();
+      lastTornOffset = Math.max(lastTornOffset, next.open.parser.lastTornOffset());
+      held.addAll(next.open.parser.commit(next.atMs));
+    }
+  }
+
+  /** Whether a committed result waits for other threads, and so needs a later {@link #release}. */
+  boolean isSorting() {
+    return !unfinished.isEmpty();
   }
 
   void abort(long producerId) {
@@ -74,6 +95,10 @@ final class PartitionTransactions {
 
   /** Returns the results that may now be used. */
   List<ShardResult> release() {
+    takeFinished();
+    if (isSorting()) {
+      return List.of();
+    }
     Map<String, Long> firstAwaiting = new HashMap<>();
     held.stream()
         .filter(this::awaitsReceipt)
@@ -111,18 +136,18 @@ final class PartitionTransactions {
   }
 
   boolean holdsAny() {
-    return !held.isEmpty();
+    return !held.isEmpty() || isSorting();
   }
 
   /** Whether every record has been given out in a result, or dropped. */
   boolean isIdle() {
-    return !awaitsReceipts() && byProducer.values().stream().allMatch(open -> open.parser.isIdle());
+    return !awaitsReceipts() && !isSorting() && byProducer.values().stream().allMatch(open -> open.parser.isIdle());
   }
 
   /** Where to read from to get all that has yet to be given out, or the largest long. */
   long firstUnsettledOffset() {
     return LongStream.concat(
-            byProducer.values().stream().mapToLong(Open::firstOffset),
+            Stream.concat(byProducer.values().stream(), unfinished.stream().map(Committed::open)).mapToLong(Open::firstOffset),
             held.stream().mapToLong(result -> result.location().firstOffset()))
         .min()
         .orElse(Long.MAX_VALUE);

@@ -210,7 +210,7 @@ public final class ShardResultParser {
   void readSoon(ConsumerRecord<byte[], byte[]> record, Runnable onJunk) {
     int blockBytes = BlockHeader.blockIn(record.headers()).map(ByteBuffer::remaining).orElse(0);
     work.add(
-        isHelped ? RECORD_BYTES + Math.max(0, record.serializedValueSize()) + blockBytes : 0,
+        isHelped ? RECORD_BYTES + (record.value() == null ? 0 : record.value().length) + blockBytes : 0,
         () -> {
           try {
             readUndecided(record);
@@ -284,6 +284,11 @@ public final class ShardResultParser {
         endWindow(window, offset);
       }
     }
+  }
+
+  /** Whether other threads are still reading its records. */
+  boolean isBusy() {
+    return !work.isDone();
   }
 
   /** Gives the results read since the last call, which the log committed at a time. */

@@ -51,6 +51,10 @@ final class WorkInOrder {
             .whenComplete((done, failure) -> ROOM.release(held));
   }
 
+  boolean isDone() {
+    return last == null || last.isDone();
+  }
+
   /** Returns once every task has run, and throws if one did. */
   void await() {
     if (last != null) {

@@ -1,4 +1,5 @@
 package dev.weir.gateway.row;
+import dev.weir.gateway.table.Prefixes;
 
 import dev.weir.gateway.table.ColumnarTable;
 import dev.weir.gateway.table.SortableName;
@@ -16,7 +17,7 @@ public final class RowSelection {
   private final GroupFilter filter;
 
   /** How the names may begin, in order. Null if the first group field is not restricted. */
-  private final List<byte[]> prefixes;
+  private final Prefixes prefixes;
 
   // Null where the range has no end.
   private final byte[] fromName;
@@ -33,7 +34,7 @@ public final class RowSelection {
     prefixes =
         filter
             .allowedAt(0)
-            .map(all -> all.stream().map(value -> SortableName.spell(value)).toList())
+            .map(all -> new Prefixes(all.stream().map(value -> SortableName.spell(value)).toList()))
             .orElse(null);
   }
 
@@ -67,17 +68,19 @@ public final class RowSelection {
   }
 
   private int[] search(ColumnarTable table) {
-    int[] rows = NO_ROWS;
-    int count = 0;
-    int row = from(table);
-    int to = to(table);
-    for (byte[] prefix : prefixes) {
-      row = table.nextFrom(prefix, row, prefixes.size());
-      for (; row < to && table.nameBeginsWith(row, prefix); row++) {
-        rows = count < rows.length ? rows : Arrays.copyOf(rows, 2 * count + 1);
-        rows[count++] = row;
-      }
+    Found found = new Found();
+    prefixes.findIn(table, from(table), to(table), found);
+    return found.count == found.rows.length ? found.rows : Arrays.copyOf(found.rows, found.count);
+  }
+
+  private static final class Found implements Prefixes.Receiver {
+    private int[] rows = NO_ROWS;
+    private int count;
+
+    @Override
+    public void take(int number, int row) {
+      rows = count < rows.length ? rows : Arrays.copyOf(rows, 2 * count + 1);
+      rows[count++] = row;
     }
-    return count == rows.length ? rows : Arrays.copyOf(rows, count);
   }
 }

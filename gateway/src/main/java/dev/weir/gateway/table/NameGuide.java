@@ -24,11 +24,7 @@ final class NameGuide {
 
   /** It sorts as the name does, signed. */
   private long wordOf(byte[] name) {
-    long word = 0;
-    for (int at = shared.length; at < shared.length + Long.BYTES; at++) {
-      word = word << Byte.SIZE | (at < name.length ? Byte.toUnsignedInt(name[at]) : 0);
-    }
-    return word ^ Long.MIN_VALUE;
+    return SortableName.wordAt(name, shared.length) ^ Long.MIN_VALUE;
   }
 
   /** See {@link ColumnarTable#firstFrom(byte[])}. */

@@ -92,7 +92,7 @@ final class NameWords {
   }
 
   private long word(int at, int index) {
-    return tables[at].pageOf(rows[at]).nameWord(tables[at].placeInPage(rows[at]), index);
+    return tables[at].pageOf(rows[at]).wordAt(tables[at].placeInPage(rows[at]), Long.BYTES * index);
   }
 
   void dropFirst(int count) {

@@ -277,8 +277,8 @@ final class Page {
   }
 
   /** Eight bytes of a name as a number that sorts as they do, unsigned. Past its end they are 0. */
-  long nameWord(int row, int index) {
-    int at = nameStart(row) + Long.BYTES * index;
+  long wordAt(int row, int place) {
+    int at = nameStart(row) + place;
     int left = nameStart(row + 1) - at;
     return left <= 0 ? 0 : bytes.getLong(at) & maskOf(left);
   }

@@ -63,6 +63,15 @@ public final class SortableName {
     return name;
   }
 
+  /** Eight bytes from a place on, as a number that sorts as they do, unsigned. */
+  static long wordAt(byte[] name, int place) {
+    long word = 0;
+    for (int at = place; at < place + Long.BYTES; at++) {
+      word = word << Byte.SIZE | (at < name.length ? Byte.toUnsignedInt(name[at]) : 0);
+    }
+    return word;
+  }
+
   /** Where the value that begins at a place ends, which is where the next begins. */
   public static int endOfValue(byte[] name, int from, int limit) {
     int at = from;

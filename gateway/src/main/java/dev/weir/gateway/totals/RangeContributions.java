@@ -5,7 +5,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.RowSelection;
-import dev.weir.gateway.table.ColumnarTable;
+import dev.weir.gateway.table.Prefixes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -152,16 +152,16 @@ public final class RangeContributions {
   public double[] estimatesOf(Measure measure, List<byte[]> prefixes) {
     int slot = rules.slotOf(measure.numerator());
     double[] sums = new double[prefixes.size()];
+    Prefixes wanted = new Prefixes(prefixes);
     for (ShardContribution term : terms()) {
-      ColumnarTable table = term.table();
-      for (int key = 0, row = 0; key < sums.length && row < table.size(); key++) {
-        byte[] prefix = prefixes.get(key);
-        row = table.nextFrom(prefix, row, sums.length);
-        for (; table.nameBeginsWith(row, prefix); row++) {
-          double units = term.estimate(row, slot);
-          sums[key] += Double.isNaN(units) ? 0 : units;
-        }
-      }
+      wanted.findIn(
+          term.table(),
+          0,
+          term.table().size(),
+          (key, row) -> {
+            double units = term.estimate(row, slot);
+            sums[key] += Double.isNaN(units) ? 0 : units;
+          });
     }
     Arrays.setAll(sums, key -> measure.factor().apply(sums[key], 1));
     return sums;

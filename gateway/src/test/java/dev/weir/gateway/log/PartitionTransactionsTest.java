@@ -1,4 +1,9 @@
 package dev.weir.gateway.log;
+import dev.weir.gateway.row.ShardResult;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.concurrent.CompletableFuture;
+import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +15,33 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class PartitionTransactionsTest {
+
+  @Test
+  void nothingPassesACommittedResultThatOtherThreadsAreStillReading() {
+    assumeThat(Runtime.getRuntime().availableProcessors()).isGreaterThan(1);
+    Log log = new Log(1);
+    var slow = log.window(0, 0).written(ResultTopic.RESULTS).helped(true);
+    var quick = log.window(1, 0).written(ResultTopic.RESULTS);
+    var mayEnd = new CompletableFuture<Void>();
+    slow.readSoon(new ConsumerRecord<>("results", 0, 1, null, new byte[1 << 20]), mayEnd::join);
+    var transactions = new PartitionTransactions(true);
+    try {
+      transactions.parserOf(1, 0, 0, () -> Optional.of(slow));
+      transactions.commit(1, 0);
+      transactions.parserOf(1, 0, 2, () -> Optional.of(quick));
+      transactions.commit(1, 0);
+
+      assertThat(transactions.release()).isEmpty();
+      assertThat(transactions.firstUnsettledOffset()).isZero();
+      assertThat(transactions.holdsAny()).isTrue();
+    } finally {
+      mayEnd.complete(null);
+    }
+
+    assertThat(await().until(transactions::release, all -> !all.isEmpty()))
+        .extracting(ShardResult::positionMs)
+        .containsExactly(Log.START, Log.START + Log.WINDOW);
+  }
 
   @Test
   void manyHeldResultsAreNotComparedInPairs() {

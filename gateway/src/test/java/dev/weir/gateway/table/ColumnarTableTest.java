@@ -1,4 +1,7 @@
 package dev.weir.gateway.table;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -88,6 +91,35 @@ class ColumnarTableTest {
       assertThat(Arrays.equals(cells, expected.getValue())).isTrue();
       assertThat(ORDER.compare(table.values(row), expected.getKey())).isZero();
       assertThat(table.firstFrom(SortableName.spell(expected.getKey()))).isEqualTo(row++);
+    }
+  }
+
+  @Test
+  void fewOrManyPrefixesFindJustTheRowsThatBeginWithThem() {
+    for (String start : List.of("", "campaign-000000-")) {
+      TableSorter sorter = new TableSorter(2, 1, PageSpace.HEAP);
+      for (int row = 0; row < 9000; row++) {
+        String first = row % 9 == 0 ? value() : start + random.nextInt(4000);
+        sorter.add(SortableName.spell(first, value()), new double[] {row});
+      }
+      ColumnarTable table = sorter.finish(PageSpace.HEAP);
+      for (int count : new int[] {0, 1, 20, 3000}) {
+        List<String> wanted =
+            random.ints(count, 0, 5000).mapToObj(n -> start + n).distinct().sorted().toList();
+        Set<String> lookup = new HashSet<>(wanted);
+        Map<Integer, String> expected = new TreeMap<>();
+        for (int row = 7; row < table.size(); row++) {
+          if (lookup.contains(table.values(row)[0])) {
+            expected.put(row, table.values(row)[0]);
+          }
+        }
+
+        Map<Integer, String> found = new TreeMap<>();
+        new Prefixes(wanted.stream().map(value -> SortableName.spell(value)).toList())
+            .findIn(table, 7, table.size(), (number, row) -> found.put(row, wanted.get(number)));
+
+        assertThat(found).isEqualTo(expected);
+      }
     }
   }
 
