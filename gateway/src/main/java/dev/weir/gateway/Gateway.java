@@ -163,7 +163,11 @@ public final class Gateway implements AutoCloseable {
     brokerWatcher = new ClusterStateFollower(kafka, job, history, cluster, clock);
     BooleanSupplier current = () -> follower.current() && brokerWatcher.hasSoughtSilence();
     budgets = new BudgetKeeper(kafka, store, manifest.id(), follower::current, clock, this::wake);
-    serve(new ApiDataSource(store, cluster, budgets.budgets(), current, clock), PATIENCE);
+    var source = new ApiDataSource(store, cluster, budgets.budgets(), current, clock);
+    if (alone) {
+      router.rehearse(source);
+    }
+    serve(source, PATIENCE);
     Metric.GATEWAY_ALERTS_WAITING.gauge(meters, budgets::alertsWaiting);
     budgets.start();
     follower.start();

@@ -75,6 +75,7 @@ public final class Router extends Handler.Abstract {
   private final FairRequestExecutor signIns = new FairRequestExecutor("weir-sign-in", 8, 4000);
 
   private volatile ApiRoutes api;
+  private volatile Rehearsal rehearsal;
   private volatile HealthMetrics healthMeters;
   private volatile boolean readyWithoutApi;
   private volatile String whyBroken;
@@ -113,6 +114,11 @@ public final class Router extends Handler.Abstract {
                 source, authenticator, patience, new RequestThreads(workers, archive), meters),
             demo,
             currency);
+  }
+
+  /** Makes /readyz wait until totals are quick. That takes a core, so no other role should run. */
+  public void rehearse(ApiDataSource source) {
+    rehearsal = new Rehearsal(source);
   }
 
   /** Says why the node has not started yet. */
@@ -208,6 +214,9 @@ public final class Router extends Handler.Abstract {
         }
         if (api != null && !api.source().store().ready()) {
           throw ApiError.catchingUp("This gateway is still reading the day's totals.");
+        }
+        if (rehearsal != null && !rehearsal.isOver()) {
+          throw ApiError.catchingUp("This gateway is warming up, which takes some seconds.");
         }
         yield Reply.json(Map.of("status", "ready"));
       }

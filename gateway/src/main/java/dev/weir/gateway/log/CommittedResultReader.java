@@ -117,7 +117,10 @@ final class CommittedResultReader {
     }
   }
 
-  /** Since when, by {@link BatchFollower#nowMs}, a result has awaited its receipt or its sorting; or never. */
+  /**
+   * Since when, by {@link BatchFollower#nowMs}, a result has awaited its receipt or its sorting; or
+   * never.
+   */
   long awaitingSinceMs() {
     return Arrays.stream(awaitingSinceMs).min().orElseThrow();
   }

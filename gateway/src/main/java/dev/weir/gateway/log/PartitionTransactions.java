@@ -1,20 +1,20 @@
 package dev.weir.gateway.log;
-import java.util.stream.Stream;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.gateway.row.ShardResult;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The open transactions of one partition. Mergers of two versions of a job, the composer and
@@ -141,13 +141,16 @@ final class PartitionTransactions {
 
   /** Whether every record has been given out in a result, or dropped. */
   boolean isIdle() {
-    return !awaitsReceipts() && !isSorting() && byProducer.values().stream().allMatch(open -> open.parser.isIdle());
+    return !awaitsReceipts()
+        && !isSorting()
+        && byProducer.values().stream().allMatch(open -> open.parser.isIdle());
   }
 
   /** Where to read from to get all that has yet to be given out, or the largest long. */
   long firstUnsettledOffset() {
     return LongStream.concat(
-            Stream.concat(byProducer.values().stream(), unfinished.stream().map(Committed::open)).mapToLong(Open::firstOffset),
+            Stream.concat(byProducer.values().stream(), unfinished.stream().map(Committed::open))
+                .mapToLong(Open::firstOffset),
             held.stream().mapToLong(result -> result.location().firstOffset()))
         .min()
         .orElse(Long.MAX_VALUE);

@@ -210,7 +210,9 @@ public final class ShardResultParser {
   void readSoon(ConsumerRecord<byte[], byte[]> record, Runnable onJunk) {
     int blockBytes = BlockHeader.blockIn(record.headers()).map(ByteBuffer::remaining).orElse(0);
     work.add(
-        isHelped ? RECORD_BYTES + (record.value() == null ? 0 : record.value().length) + blockBytes : 0,
+        isHelped
+            ? RECORD_BYTES + (record.value() == null ? 0 : record.value().length) + blockBytes
+            : 0,
         () -> {
           try {
             readUndecided(record);

@@ -1,10 +1,9 @@
 package dev.weir.gateway.row;
-import dev.weir.gateway.table.Prefixes;
 
 import dev.weir.gateway.table.ColumnarTable;
+import dev.weir.gateway.table.Prefixes;
 import dev.weir.gateway.table.SortableName;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /** The rows that pass a filter, and whose names lie in a range. Immutable. */

@@ -1,17 +1,17 @@
 package dev.weir.gateway.log;
-import dev.weir.gateway.row.ShardResult;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.util.concurrent.CompletableFuture;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.weir.gateway.Log;
 import dev.weir.gateway.row.ResultTopic;
+import dev.weir.gateway.row.ShardResult;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class PartitionTransactionsTest {

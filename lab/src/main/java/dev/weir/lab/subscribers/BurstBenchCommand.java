@@ -56,6 +56,12 @@ public final class BurstBenchCommand implements Callable<Integer> {
           "A letter for each: e is exact, s has skipped input, and o lacks input. A recount follows each e.")
   private String windows = "eeessesoeeee";
 
+  @Option(
+      names = "--past",
+      description =
+          "So many of those, which must be exact, are published before the gateway starts.")
+  private int past;
+
   @Option(names = "--results", description = "As in a job file.")
   private String results = "rows";
 
@@ -105,13 +111,16 @@ public final class BurstBenchCommand implements Callable<Integer> {
       SubscribersBenchCommand.createInput(kafka.settings(), job);
       truth =
           new BurstTruth(
-              job.windowOf(System.currentTimeMillis()),
+              job.windowOf(System.currentTimeMillis()) - past * BurstResults.WINDOW_MS,
               windows.chars().mapToObj(Kind::of).toList());
       budgets = new BurstBudgets(kafka.settings(), truth, campaigns);
       if (bots > 0) {
         budgets.writeTable();
       }
       committedMs = new AtomicLongArray(windows.length());
+      if (past > 0) {
+        publishPast(kafka, job, topics);
+      }
       try (var gateway =
               new GatewayProcess(
                   kafka, folder, "gateway", gatewayCpus, truth.firstMs(), gatewayFlags);
@@ -142,11 +151,24 @@ public final class BurstBenchCommand implements Callable<Integer> {
     }
   }
 
+  private void publishPast(LocalKafka kafka, Job job, TopicNames topics)
+      throws InterruptedException {
+    try (var first = new GatewayProcess(kafka, folder, "first", gatewayCpus, truth.firstMs())) {
+      first.awaitReady(); // It makes the job's topics.
+    }
+    try (var live = new BurstResults(kafka.settings(), job, topics.results(), shards, campaigns)) {
+      for (int window = 0; window < past; window++) {
+        Kind kind = truth.kinds().get(window);
+        live.publish(truth.startOf(window), kind, live.rowsOf(truth.startOf(window), kind));
+      }
+    }
+  }
+
   private Void publish(BurstResults live, BurstResults recounts, ExecutorService threads)
       throws Exception {
     Queue<Long> inexact = new ArrayDeque<>();
-    long dueMs = Math.max(System.currentTimeMillis(), truth.startOf(1));
-    for (int window = 0; window < windows.length(); window++, dueMs += BurstResults.WINDOW_MS) {
+    long dueMs = Math.max(System.currentTimeMillis(), truth.startOf(past + 1));
+    for (int window = past; window < windows.length(); window++, dueMs += BurstResults.WINDOW_MS) {
       Kind kind = truth.kinds().get(window);
       Future<?> recounting =
           threads.submit(
@@ -221,7 +243,7 @@ public final class BurstBenchCommand implements Callable<Integer> {
   }
 
   private void sayByWindow(String what, List<List<Long>> delaysMs) {
-    for (int window = 0; window < delaysMs.size(); window++) {
+    for (int window = past; window < delaysMs.size(); window++) {
       if (!delaysMs.get(window).isEmpty()) {
         say(
             "%s %2d %s: %s",
