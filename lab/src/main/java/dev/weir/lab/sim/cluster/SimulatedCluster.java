@@ -147,11 +147,13 @@ public final class SimulatedCluster {
 
   /** Runs until a time, while a host takes a share of one node's CPU in spells of about 50 ms. */
   public void stealFrom(int node, double share, long untilMs, SplittableRandom spells) {
-    while (nowMs() < untilMs) {
-      nodes().get(node).cpuShare = spells.nextDouble() < share ? 0.02 : 1;
-      runUntil(nowMs() + STEP_MS * spells.nextLong(1, 10));
+    while (elapsedMs() < untilMs) {
+      long spellMs = STEP_MS * spells.nextLong(1, 10);
+      if (spells.nextDouble() < share) {
+        nodes().get(node).pausedUntilMs = nowMs() + spellMs;
+      }
+      runUntil(elapsedMs() + spellMs);
     }
-    nodes().get(node).cpuShare = 1;
   }
 
   /** Freezes every node that reads. */

@@ -118,7 +118,7 @@ class LongTailReadingTest {
   void aSlowCloseWaitsForAPartialThatIsSlowToBeSaved() {
     SimulatedCluster cluster = cluster(1, 0.5, WINDOW_MS, SLOW_CLOSE);
     cluster.runUntil(3 * WINDOW_MS + 10);
-    cluster.nodes().get(0).cutOffUntilMs = 3 * WINDOW_MS + 2500;
+    cluster.nodes().get(0).cutOffUntilMs = cluster.nowMs() + 2500;
     cluster.runUntil(4 * WINDOW_MS + 2000);
 
     assertThat(cluster.witness().intake(2).missesInput()).isFalse();
