@@ -88,9 +88,14 @@ public record HelpSchedule(DeadlineSchedule schedule) {
     return schedule.endMs(window) + schedule.deadlineMs() / 5;
   }
 
-  /** A reader lends what it could not read by this time. */
-  public long finishesAloneByMs(long window) {
-    return schedule.endMs(window) + schedule.deadlineMs() / 4;
+  /**
+   * A reader lends what it could not read by this time. Every shard waits for the slowest reader,
+   * so that is as soon after the close as a helper could have the same offsets saved.
+   */
+  public long finishesAloneByMs(long window, long nowMs) {
+    long endMs = schedule.endMs(window);
+    long helpedMs = Math.max(endMs + roundMs(), nowMs + 2 * loanTakesMs());
+    return Math.min(helpedMs, endMs + schedule.deadlineMs() / 4);
   }
 
   /** About how long a short range takes from being lent to being read. */
