@@ -191,7 +191,8 @@ public final class Merger {
 
   /**
    * A reader may die after it has sent a partial, and before it has told the planners so. Rescuers
-   * then read those offsets again. So in a long window a partial waits for the orders to show that.
+   * then read those offsets again. So in a long window a partial waits for the orders to show that,
+   * or for its reader to end the window.
    */
   private void addWhatIsSure(long windowMs, long nowMs) {
     PendingWindow window = windows.get(windowMs);
@@ -202,9 +203,10 @@ public final class Merger {
         window.toAdd.sure(
             each ->
                 !isLong
-                    || (isOpen
-                        ? each.atMs() <= heardOfMs
-                        : each.partial().ranges().isEmpty() || !window.hasFewSamples()));
+                    || ((each.atMs() <= heardOfMs || window.toAdd.hasReaderEnded(each.partial()))
+                        && (isOpen
+                            || each.partial().ranges().isEmpty()
+                            || !window.hasFewSamples())));
     if (running.lacksAnyOf(windowMs, sure)) {
       learner.catchUp();
       running.offer(windowMs, sure);

@@ -5,8 +5,10 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -27,9 +29,15 @@ final class PartialsToAdd {
   private final Map<Integer, List<OffsetSpan>> sent = new HashMap<>();
   private Map<Integer, List<Gap>> ordered = Map.of();
 
+  /** The sources whose readers have lived to read some partition to the window's end. */
+  private final Set<Long> ended = new HashSet<>();
+
   private List<Gap> lastOrders = List.of();
 
   void add(Partial partial, long nowMs) {
+    if (partial.spans().stream().anyMatch(OffsetSpan::closes)) {
+      ended.add(partial.header().source());
+    }
     if (partial.spans().stream().anyMatch(OffsetSpan::isContested)) {
       for (OffsetSpan span : partial.spans()) {
         sent.computeIfAbsent(span.partition(), p -> new ArrayList<>()).add(span);
@@ -55,6 +63,10 @@ final class PartialsToAdd {
             .filter(gap -> gap.windowMs() == windowMs)
             .collect(Collectors.groupingBy(Gap::partition));
     return true;
+  }
+
+  boolean hasReaderEnded(Partial partial) {
+    return ended.contains(partial.header().source());
   }
 
   boolean hasHelpersPartial() {

@@ -66,6 +66,12 @@ public final class CursorGroup {
   private static final long LAST_PARTIAL_MS = 1000;
 
   /**
+   * Another follows so long before the close. All readers send their last at once, and brokers take
+   * them in a time that follows their bytes. See {@code journal/decisions/the-slowest-reader.md}.
+   */
+  private static final long VERY_LAST_PARTIAL_MS = 400;
+
+  /**
    * An owner that has been silent for this long has lost its partitions. Until then its rescue may
    * be called off, and a partial of that would only be in the mergers' way.
    */
@@ -538,13 +544,16 @@ public final class CursorGroup {
    * reader that is barely keeping up does not, since the extra partial could make it skip.
    */
   private boolean wouldDelayClose(long endMs, long nowMs) {
-    long dueMs = endMs - LAST_PARTIAL_MS;
-    return tickedMs < dueMs
-        && dueMs <= nowMs
+    long leadMs = tickedMs < endMs - LAST_PARTIAL_MS ? LAST_PARTIAL_MS : VERY_LAST_PARTIAL_MS;
+    return tickedMs < endMs - leadMs
+        && endMs - leadMs <= nowMs
         && !isClosing(nowMs)
-        && nowMs - sentMs > LAST_PARTIAL_MS / 2
+        && nowMs - sentMs > leadMs / 2
         && partials.unsentStrata() >= STRATA_THAT_DELAY_A_CLOSE
-        && (isSkipping(nowMs) || !shedder.mayMissClose(ready, nowMs));
+        && (leadMs == LAST_PARTIAL_MS
+            ? isSkipping(nowMs)
+                || shedder.meanLagMs(ready, nowMs) <= (double) schedule.readerLagMs()
+            : !isSkipping(nowMs) && shedder.meanLagMs(ready, nowMs) <= (double) schedule.roundMs());
   }
 
   /**

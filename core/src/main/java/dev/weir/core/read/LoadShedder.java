@@ -359,14 +359,13 @@ final class LoadShedder {
         || isOutOfTurns(cursor, nowMs);
   }
 
-  /** Whether cursors already lag by more than they may at a close, on average. */
-  boolean mayMissClose(List<PartitionCursor> cursors, long nowMs) {
+  /** How far its own cursors among some are behind the log, on average. */
+  double meanLagMs(List<PartitionCursor> cursors, long nowMs) {
     return cursors.stream()
-            .filter(PartitionCursor::isOwn)
-            .mapToDouble(cursor -> lagMs(cursor, nowMs))
-            .average()
-            .orElse(0)
-        > (double) schedule.readerLagMs();
+        .filter(PartitionCursor::isOwn)
+        .mapToDouble(cursor -> lagMs(cursor, nowMs))
+        .average()
+        .orElse(0);
   }
 
   /**
