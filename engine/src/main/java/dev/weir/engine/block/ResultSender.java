@@ -49,6 +49,7 @@ public final class ResultSender {
   private final int largestRecordBytes;
   private ReadyBatchWriter out;
   private Future<RecordMetadata> first;
+  private Future<RecordMetadata> last;
 
   public ResultSender(ReadyBatchWriter out, ResultLayout layout) {
     this(out, layout, ForkJoinPool.commonPool());
@@ -87,6 +88,7 @@ public final class ResultSender {
   public Future<RecordMetadata> send(byte[] record, Iterable<Header> headers) {
     Future<RecordMetadata> fate = out.send(record, headers);
     first = first == null ? fate : first;
+    last = fate;
     out.handOver();
     return fate;
   }
@@ -184,6 +186,11 @@ public final class ResultSender {
   /** The fate of the first record, if it has sent any. */
   public Optional<Future<RecordMetadata>> first() {
     return Optional.ofNullable(first);
+  }
+
+  /** The fate of the last JSON record, which ends a result. It fails if any before it did. */
+  public Optional<Future<RecordMetadata>> last() {
+    return Optional.ofNullable(last);
   }
 
   /** Hands the last batch to the producer. */

@@ -47,9 +47,6 @@ public final class ReceiptWriter implements AutoCloseable {
   /** It is well within a transaction's timeout. */
   private static final long LONGEST_TURN_MS = 3000;
 
-  /** A write may have failed since a large batch took too long on a slow link. */
-  private static final long SMALL_BATCHES_FOR_MS = 60_000;
-
   private static final long ANSWER_MS = 100;
   private static final byte[] RECEIPT = "{\"kind\":\"receipt\"}".getBytes(US_ASCII);
 
@@ -61,12 +58,12 @@ public final class ReceiptWriter implements AutoCloseable {
   private final LongSupplier clock;
   private final List<Sent> sent = new ArrayList<>();
   private final NavigableMap<Long, Long> dueMsByOffset = new TreeMap<>();
+  private final ResultBatchSize batchSize;
   private Future<RecordMetadata> firstSent;
 
   /** Null unless a write is under way, or has failed. */
   private ResultSender results;
 
-  private long sendsSmallBatchesUntilMs;
   private ReadableEndProbe probe;
 
   public ReceiptWriter(
@@ -75,18 +72,13 @@ public final class ReceiptWriter implements AutoCloseable {
     this.kafka = kafka;
     this.partition = partition;
     this.clock = clock;
+    batchSize = new ResultBatchSize(clock);
   }
 
   /** Takes the size of the largest batch that the topic accepts. */
   public void begin(ResultLayout layout, int largestBatchBytes) {
     writer.begin();
-    if (results != null) {
-      sendsSmallBatchesUntilMs = clock.getAsLong() + SMALL_BATCHES_FOR_MS;
-    }
-    int batchBytes =
-        clock.getAsLong() < sendsSmallBatchesUntilMs
-            ? Math.min(USUAL_BATCH_BYTES, largestBatchBytes)
-            : largestBatchBytes;
+    int batchBytes = Math.min(batchSize.begin(), largestBatchBytes);
     results = new ResultSender(writer.batchesTo(partition, layout.codec(), batchBytes), layout);
     sent.clear();
   }
@@ -118,7 +110,9 @@ public final class ReceiptWriter implements AutoCloseable {
   public void flush() {
     results.finish();
     writer.flush();
+    results.last().ifPresent(KafkaFutures::await);
     sent.forEach(each -> KafkaFutures.await(each.record));
+    batchSize.acknowledged();
     firstSent = results.first().orElse(null);
     results = null;
   }

@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +100,28 @@ class OverdueResultIT {
         await()
             .atMost(Duration.ofMinutes(1))
             .until(() -> lastRecordIn(partition).equals(Optional.of(committed)));
+      }
+    }
+  }
+
+  /** Otherwise its next attempt would not know to send smaller batches. */
+  @Test
+  void theFlushOfAMarkedResultFailsIfItWasNotWritten() throws Exception {
+    var partition = new TopicPartition(topics.results(), 0);
+    ResultPart part = ResultParts.of(job, 1, result(0), List.of(true)).get(0);
+    try (Admin admin = kafka.admin()) {
+      admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
+      try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+          var rival = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+          var results = new ReceiptWriter(kafka, writer, partition, () -> 0)) {
+        writer.claim();
+        rival.claim();
+        results.begin(ResultLayout.of(job), ReadyBatchWriter.USUAL_BATCH_BYTES);
+        var window = new ProducerRecord<byte[], byte[]>(topics.results(), 0, null, part.window());
+        var unused = results.send(window, Transactions.NO_DEADLINE);
+
+        assertThatThrownBy(results::flush).isInstanceOf(KafkaException.class);
       }
     }
   }
