@@ -210,7 +210,12 @@ public final class HelpPlanner {
       helpers.put(
           said.node(),
           new HelperChooser.Helper(
-              said.cpus(), said.checkpoints().size(), given, workload, said.zone()));
+              said.cpus(),
+              said.checkpoints().size(),
+              given,
+              workload,
+              said.zone(),
+              roster.hasJustLent(said.node())));
     }
     return helpers;
   }

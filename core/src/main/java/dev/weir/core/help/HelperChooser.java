@@ -22,8 +22,18 @@ public final class HelperChooser<K> {
    * @param partitions how many of its own it reads
    * @param tasks how many it has been given
    * @param zone empty if it names none
+   * @param hasJustLent whether one of its threads has lately had more than it could read
    */
-  public record Helper(double cpus, int partitions, int tasks, ReaderLoad workload, String zone) {}
+  public record Helper(
+      double cpus,
+      int partitions,
+      int tasks,
+      ReaderLoad workload,
+      String zone,
+      boolean hasJustLent) {}
+
+  /** A reader that has lost its core lends for a second or two before its speed shows that. */
+  private static final double STRAIN_OF_A_LENDER = 0.5;
 
   /** However few its offsets, a task takes about this share of a helper's time near a close. */
   private static final double LEAST_STRAIN_OF_A_TASK = 0.005;
@@ -50,6 +60,7 @@ public final class HelperChooser<K> {
     final double speed;
     final double arrivingPerMs;
     final double strainOfATask;
+    final boolean isLender;
 
     /** Idle CPU is of no use without input, so one that is starved in every thread comes last. */
     final boolean isStarved;
@@ -64,6 +75,7 @@ public final class HelperChooser<K> {
       speed = load.eventsPerMs();
       arrivingPerMs = load.arrivingPerMs();
       strainOfATask = LEAST_STRAIN_OF_A_TASK * meanCpus / helper.cpus();
+      isLender = helper.hasJustLent() && helper.cpus() <= 1;
       isStarved = load.starved() >= Math.ceil(helper.cpus());
       backlog = load.backlog();
       tasks = helper.tasks() + OWN_PARTITION_WEIGHT * helper.partitions();
@@ -74,12 +86,14 @@ public final class HelperChooser<K> {
       double work = backlog + offsets + arrivingPerMs * openMs;
       return isStarved
           ? Double.MAX_VALUE
-          : (speed == 0 ? 0 : work / (speed * toDueMs)) + strainOfATask * (1 + tasks);
+          : (speed == 0 ? 0 : work / (speed * toDueMs))
+              + strainOfATask * (1 + tasks)
+              + (isLender ? STRAIN_OF_A_LENDER : 0);
     }
 
     boolean findsEasy(double offsets, double openMs, double toDueMs) {
       double free = speed * toDueMs - arrivingPerMs * openMs;
-      return !isStarved && (speed == 0 || backlog + offsets <= EASY_SHARE * free);
+      return !isStarved && !isLender && (speed == 0 || backlog + offsets <= EASY_SHARE * free);
     }
   }
 

@@ -21,6 +21,8 @@ final class ReaderRoster {
   /** Under a CPU quota a healthy node often misses two rounds, and a needless rescue hurts. */
   private static final int SILENT_ROUNDS = 3;
 
+  private static final long JUST_LENT_MS = 1000;
+
   private static final long FORGET_AFTER_MS = 60_000;
 
   /** A node's last report. */
@@ -41,6 +43,9 @@ final class ReaderRoster {
 
   /** The round in which a node was given a task, until it is next heard. */
   private final Map<String, Long> askedInRound = new HashMap<>();
+
+  /** When a node last offered offsets that it had no time for. */
+  private final Map<String, Long> lentMs = new HashMap<>();
 
   private long round;
   private long roundEndMs;
@@ -65,11 +70,17 @@ final class ReaderRoster {
       roundEndMs = loggedMs - loggedMs % times.roundMs() + times.roundMs();
       if (nodes.values().removeIf(heard -> Math.abs(loggedMs - heard.atMs()) > FORGET_AFTER_MS)) {
         askedInRound.keySet().retainAll(nodes.keySet());
+        lentMs.keySet().retainAll(nodes.keySet());
         claims.values().forEach(byNode -> byNode.keySet().retainAll(nodes.keySet()));
       }
     }
     nodes.put(status.node(), new Heard(status, round, loggedMs));
     askedInRound.remove(status.node());
+    // A successor lends a tail too, as a later attempt, and only because a rescuer has it.
+    if (status.work().lent().stream()
+        .anyMatch(task -> task.attempt() == 0 || !task.gap().isTail())) {
+      lentMs.put(status.node(), loggedMs);
+    }
     status.checkpoints().forEach((p, at) -> note(p, new Claim(status.node(), at, loggedMs)));
     return startsRound;
   }
@@ -83,6 +94,10 @@ final class ReaderRoster {
   /** From now on the node must report in every round. */
   void asked(String node) {
     askedInRound.putIfAbsent(node, round);
+  }
+
+  boolean hasJustLent(String node) {
+    return lentMs.containsKey(node) && Math.abs(nowMs - lentMs.get(node)) < JUST_LENT_MS;
   }
 
   /** How many nodes it remembers. */

@@ -330,6 +330,16 @@ class LoanPlanningTest {
     assertThat(plan.tasksOf("0")).extracting(task -> task.gap().partition()).containsExactly(1);
   }
 
+  @Test
+  void aReaderThatHasJustLentIsGivenNothingThoughItSeemsTheFreest() {
+    start(100, 300, 300);
+    nodes.get("0").saved(List.of(RANGE), List.of());
+
+    rounds(1);
+
+    assertThat(plan.orders()).extracting(Order::node).containsExactly("1");
+  }
+
   private void start(int... arrivingPerMs) {
     for (int i = 0; i < arrivingPerMs.length; i++) {
       nodes.put("" + i, new HeldTasks("" + i, TIMES));

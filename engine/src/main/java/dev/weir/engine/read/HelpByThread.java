@@ -37,7 +37,7 @@ final class HelpByThread {
       int own = threads.get(thread).arrivingPerMs() > 0 ? 1 : 0;
       helpers.put(
           thread,
-          new HelperChooser.Helper(1, own, tasksOf(thread).size(), threads.get(thread), ""));
+          new HelperChooser.Helper(1, own, tasksOf(thread).size(), threads.get(thread), "", false));
     }
     var chooser = new HelperChooser<>(helpers, times, nowMs);
     List<HelpTask> fresh = tasks.stream().filter(task -> !threadOf.containsKey(task.id())).toList();

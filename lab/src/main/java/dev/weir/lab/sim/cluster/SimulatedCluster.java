@@ -156,6 +156,13 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Makes each partial take so much longer to save. It is two writes, one after the other. */
+  public void delayPartialsBy(long ms) {
+    nodes().stream()
+        .filter(node -> node.machine().reads())
+        .forEach(node -> node.producer().slowerByMs = ms / 2);
+  }
+
   /** Freezes every node that reads. */
   public void pauseReadersFor(long ms) {
     nodes().stream()

@@ -40,6 +40,9 @@ final class SimulatedNodeProducer {
   private final SimulatedNode node;
   private final Map<SimulatedBroker, Connection> connections = new LinkedHashMap<>();
 
+  /** What its writes take beyond the node's others, as large ones do on busy brokers. */
+  long slowerByMs;
+
   SimulatedNodeProducer(SimulatedNode node) {
     this.node = node;
   }
@@ -56,7 +59,7 @@ final class SimulatedNodeProducer {
         connections.computeIfAbsent(
             broker, to -> new Connection(node.link().flowTo(to.link()), new ArrayDeque<>()));
     ConnectionDirection.Message message = connection.flow().send(bytes, atMs);
-    connection.writes().add(new Write(message, node.delayMs(), append, acknowledge));
+    connection.writes().add(new Write(message, node.delayMs() + slowerByMs, append, acknowledge));
   }
 
   /** Appends and acknowledges the records that have reached a broker which is up. */

@@ -61,6 +61,9 @@ public final class PeakStudy extends Study {
   @Option(names = "--hot", description = "Send half of the input to one partition.")
   private boolean hot;
 
+  @Option(names = "--save-ms", description = "How much longer a partial takes to save.")
+  private long saveMs;
+
   @Option(names = "--exact", description = "Run every node with --exact.")
   private boolean exact;
 
@@ -136,6 +139,7 @@ public final class PeakStudy extends Study {
 
   private Intake worstOf(Case one) {
     SimulatedCluster cluster = new SimulatedCluster(blueprint(one));
+    cluster.delayPartialsBy(saveMs);
     SplittableRandom random = new SplittableRandom(one.seed());
     for (Strike strike : one.strikes()) {
       cluster.runUntil((STRUCK + 1) * SimulatedJobs.WINDOW_MS + strike.momentMs());
