@@ -49,8 +49,9 @@ final class DemoCommand implements Callable<Integer> {
       description = "The share of the reference load. Default: ${DEFAULT-VALUE}.")
   private double scale = 0.005;
 
+  // More than the dashboard lists at once, and few enough for sampling to meet the target.
   @Option(names = "--campaigns", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private int campaigns = 41;
+  private int campaigns = 24;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int nodes = 2;
@@ -59,7 +60,7 @@ final class DemoCommand implements Callable<Integer> {
       names = "--cpus",
       paramLabel = "N",
       description = "For each node. Default: ${DEFAULT-VALUE}.")
-  private double cpus = 0.3;
+  private double cpus = 0.4;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

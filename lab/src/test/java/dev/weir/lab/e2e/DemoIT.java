@@ -48,7 +48,7 @@ class DemoIT {
       await()
           .atMost(Site.PATIENCE)
           .untilAsserted(
-              () -> assertThat(get(dashboard, "/api/budgets/daily")).contains("c0000", "c0040"));
+              () -> assertThat(get(dashboard, "/api/budgets/daily")).contains("c0000", "c0023"));
       List<ProcessHandle> processes =
           ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
       assertThat(processes)
