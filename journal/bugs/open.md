@@ -5,16 +5,16 @@
 
 | Id | Symptom | Test |
 |---|---|---|
-| GATEWAY-44 | A gateway runs out of memory after inexact windows of the large load | None |
+| GATEWAY-44 | A gateway with no room on disk is slow, or refuses totals, after inexact windows of the large load | None |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
-| HELP-2 | Under `--exact`, one slow reader of dozens makes all fall behind | None |
-| START-9 | With a million groups, a job that starts under load takes a minute to catch up | None |
+| UNIQUE-2 | `weir status` does not say when a query with `unique` or low priority has stopped | None |
+| START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
 | J-58 | Input is left unread with no known cause | None |
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
-| HELP-1 | Two faults of readers close together leave input unread, although others have time | `PeakFaultsTest` |
+| HELP-1 | Two faults of readers close together leave input unread, although others have time | None |
 | J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
 | QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
 | KNOWN-21 | Under `--exact`, partials' offsets alone can fill a merger | `MergerTest` |
