@@ -9,7 +9,6 @@
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
-| UNIQUE-2 | `weir status` does not say when a query with `unique` or low priority has stopped | None |
 | START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
 | J-58 | Input is left unread with no known cause | None |

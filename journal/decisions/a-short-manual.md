@@ -14,7 +14,7 @@ Figures were repeated, and had drifted apart. `promises.md` cited documents that
 | Its id and test | [One table](../bugs/open.md) here | Ids in the manual, where nobody can look them up |
 | A skipped range that hides something new (KNOWN-9, BOUNDS-1) | The limits alone | Calling its lightly skipped case a bug. [The bound that would mend it](one-bound.md) was removed, since a reader skips a tenth of a range or more. So the limit is stated for any window that skipped |
 | Single runs | [An entry](../runs/seen-in-trials.md) here | |
-| The promises' sources, and their "weaker versions" | Gone. One table says where promises are not kept | Mending the citations. Half of the weaker versions were of bugs that are fixed, and a stale one reads like an excuse |
+| The promises' sources, and their "weaker versions" | Gone. One table says where promises are not kept | Mending the citations. Several weaker versions were of bugs that are fixed, and a stale one reads like an excuse |
 | A release's links to the journal | `scripts/release` turns them into plain text, and `DemoIT` follows every link that is left | Addresses on the web, since the project has no fixed home. Or no such links at all, which would part figures from their runs |
 
 The text of every promise was compared with `cf026fb1`'s. P34 and P126 to P128 have the announced change to upgrades. P19 and P96 are stricter, and P103's bot is now P169. P22's one exception is for `unique`, which is new.
@@ -23,9 +23,9 @@ The text of every promise was compared with `cf026fb1`'s. P34 and P126 to P128 h
 |---|--:|--:|
 | README | 11,397 | 7,000 |
 | Changelog | 32,575 | 21,500 |
-| Limits | 21,034 | 21,000 |
+| Limits | 21,034 | 20,600 |
 
-The limits did not shrink. Each keeps its two histories, which are its proof, and now begins with what happens.
+The limits hardly shrank. Each keeps its two histories, which are its proof, and now begins with what happens.
 
 ## Figures
 
