@@ -155,7 +155,7 @@ class StepSweeperTest {
 
   private static Map<String, ServedBound> spendOf(StepTotals totals) {
     Map<String, ServedBound> spend = new TreeMap<>();
-    totals.rows().forEach(row -> spend.put(row.group().value(0), row.bounds().get(0)));
+    totals.forEach(row -> spend.put(row.group().value(0), row.bounds().get(0)));
     return spend;
   }
 
@@ -199,6 +199,27 @@ class StepSweeperTest {
     assertThat(table.steps.values())
         .singleElement()
         .satisfies(hour -> assertThat(spendOf(hour)).containsEntry("a", exactly(360)));
+  }
+
+  @Test
+  void aStepOfFarMoreGroupsThanOneAnswerMayHaveIsWrittenWhole() {
+    ResultStore small = log.store(16 << 20);
+    for (int nth = 0; nth < 2; nth++) {
+      Log.Draft draft = log.window(nth, 0);
+      IntStream.range(0, 20_000).forEach(campaign -> draft.row("c" + campaign, "east", campaign));
+      small.add(draft.commit());
+    }
+
+    settle(new StepSweeper(small, "pacing", 2 * WINDOW, table));
+
+    StepTotals totals = table.steps.values().iterator().next();
+    assertThat(totals.groups()).isEqualTo(20_000);
+    assertThat(spendOf(totals))
+        .hasSize(20_000)
+        .allSatisfy(
+            (campaign, spend) ->
+                assertThat(spend)
+                    .isEqualTo(exactly(2.0 * Integer.parseInt(campaign.substring(1)))));
   }
 
   @Test

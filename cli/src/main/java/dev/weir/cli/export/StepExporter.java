@@ -7,7 +7,6 @@ import dev.weir.engine.HeapShare;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.job.JobHistoryFollower;
 import dev.weir.gateway.log.StoreRebuildSupervisor;
-import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.step.StepSweeper;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.StoreRoom;
@@ -74,20 +73,9 @@ public final class StepExporter implements AutoCloseable {
           LOG.warn("The export is waiting until it has read all the job's results");
         }
       }
-      if (!(isCurrent && sweep(sweeper, nowMs - beganMs))) {
+      if (!(isCurrent && sweeper.sweep(nowMs - beganMs))) {
         WorkerThread.rest(SWEEPS_APART_MS);
       }
-    }
-  }
-
-  private boolean sweep(StepSweeper sweeper, long nowMs) {
-    try {
-      return sweeper.sweep(nowMs);
-    } catch (UnanswerableException tooLarge) {
-      throw new SetupException(
-          "A step's groups do not fit the heap. Give it a larger one, such as WEIR_JAVA_OPTS=-Xmx8g,"
-              + " and start again.",
-          tooLarge);
     }
   }
 

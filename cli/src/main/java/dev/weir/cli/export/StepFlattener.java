@@ -66,7 +66,7 @@ final class StepFlattener {
 
   /** The row that follows the others. It has no estimates, so that sums may take it in. */
   Row last() {
-    ObjectNode record = answer("step", totals.absent(), false).put("rows", totals.rows().size());
+    ObjectNode record = answer("step", totals.absent(), false).put("rows", totals.groups());
     return row(keyOf("step"), TOTAL, record);
   }
 

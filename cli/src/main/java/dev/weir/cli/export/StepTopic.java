@@ -145,11 +145,12 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
     Map<String, Boolean> isStanding = standingRows(totals.step().id(), step);
     var rows = new StepFlattener(totals, mark.isComplete(), target.withSchema);
     var out = new Transactions();
-    for (var total : totals.rows()) {
-      Row row = rows.rowOf(total);
-      isStanding.remove(row.key());
-      out.add(recordOf(row));
-    }
+    totals.forEach(
+        total -> {
+          Row row = rows.rowOf(total);
+          isStanding.remove(row.key());
+          out.add(recordOf(row));
+        });
     Row last = rows.last();
     isStanding.remove(last.key());
     isStanding.values().removeIf(stands -> !stands);
@@ -163,7 +164,7 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
     step.to = out.offsets.getMax() + 1;
     LOG.info(
         "Wrote {} totals from {} to {}",
-        totals.rows().size(),
+        totals.groups(),
         Instant.ofEpochMilli(totals.step().fromMs()),
         Instant.ofEpochMilli(totals.step().toMs()));
   }

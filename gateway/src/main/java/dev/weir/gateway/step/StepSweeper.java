@@ -7,9 +7,11 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.StoredVersions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -56,9 +58,9 @@ public final class StepSweeper {
   /** By its id, the time before which a step that was just added up is left to drift. */
   private final Map<String, Long> restsUntilMs = new HashMap<>();
 
+  private final Set<UnanswerableException.Why> warnedOf = new HashSet<>();
   private long nextOldMs;
   private long oldStepsDueMs;
-  private boolean hasWarned;
 
   public StepSweeper(ResultStore store, String query, long stepMs, Table table) {
     this.store = store;
@@ -72,7 +74,6 @@ public final class StepSweeper {
    * Brings some steps up to date, and says whether older ones are waiting.
    *
    * @param nowMs by any steady clock that is not negative
-   * @throws UnanswerableException if a step has more groups than the heap can add up
    */
   public boolean sweep(long nowMs) {
     List<Lineage> lineages = ifAnswerable(this::lineages).orElse(List.of());
@@ -148,7 +149,7 @@ public final class StepSweeper {
       return;
     }
     // The store may have changed since. The next sweep then finds the mark out of date.
-    StepTotals totals = ifAnswerable(() -> StepTotals.of(store, step)).orElse(null);
+    StepTotals totals = ifAnswerable(() -> new StepTotals(store, step)).orElse(null);
     if (totals == null) {
       return;
     }
@@ -194,11 +195,8 @@ public final class StepSweeper {
   }
 
   private void passOver(UnanswerableException refusal) {
-    if (refusal.why() == UnanswerableException.Why.TOO_LARGE) {
-      throw refusal;
-    } else if (refusal.why() == UnanswerableException.Why.FORGOTTEN && !hasWarned) {
-      hasWarned = true;
-      LOG.warn("Some old steps are left as they are, or left out: {}", refusal.getMessage());
+    if (refusal.why() != UnanswerableException.Why.CATCHING_UP && warnedOf.add(refusal.why())) {
+      LOG.warn("Some steps are left as they are, or left out: {}", refusal.getMessage());
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -246,9 +247,13 @@ public final class RangeContributions {
     return slices;
   }
 
-  /** The total of any one group that has no row in it. */
-  public GroupTotal ofAbsentGroup() {
-    return TotalsAccumulator.ofAbsentGroup(rules, this);
+  /**
+   * Hands over each group's total, with only a slice of them in memory at a time.
+   *
+   * @return the total of any one group that is not among those
+   */
+  public GroupTotal forEachGroup(Consumer<GroupTotal> receiver) {
+    return TotalsAccumulator.forEachGroup(rules, this, receiver);
   }
 
   /** The totals, in a form to which later spans can be added. */

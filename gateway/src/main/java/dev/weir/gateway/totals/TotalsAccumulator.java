@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -344,12 +345,25 @@ public final class TotalsAccumulator {
     sketchesByKey.forEach((key, its) -> byKey.get(key).sketches.add(its));
   }
 
-  static GroupTotal ofAbsentGroup(TotalsRules rules, RangeContributions span) {
+  /** As {@link RangeContributions#forEachGroup}. */
+  static GroupTotal forEachGroup(
+      TotalsRules rules, RangeContributions span, Consumer<GroupTotal> receiver) {
     int[] by = IntStream.range(0, rules.groupFields()).toArray();
-    var noRows = new RowSelection(GroupFilter.ALL, new byte[0], new byte[0]);
-    var totals = new TotalsAccumulator(rules, GroupFilter.ALL, noRows, by);
-    totals.add(span);
-    return totals.withoutRows(new GroupKeyValues(new String[by.length]));
+    Set<GroupKeyValues> withoutRows = new HashSet<>(span.keysLackingEvents(by));
+    if (by.length == 0) {
+      withoutRows.add(new GroupKeyValues());
+    }
+    TotalsAccumulator slice = null;
+    for (RowSelection rows : span.slices(GroupFilter.ALL)) {
+      slice = new TotalsAccumulator(rules, GroupFilter.ALL, rows, by);
+      slice.add(span);
+      Map<GroupKeyValues, Parts> byKey = new HashMap<>();
+      slice.addGroupsTo(byKey);
+      byKey.values().stream().map(slice::finish).forEach(receiver);
+      withoutRows.removeAll(byKey.keySet());
+    }
+    withoutRows.stream().map(slice::withoutRows).forEach(receiver);
+    return slice.withoutRows(new GroupKeyValues(new String[by.length]));
   }
 
   /** The total of a key that has had no row. */
