@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.header.Header;
@@ -32,8 +33,8 @@ public final class ResultSender {
   private static final int BLOCKS_IN_A_RUN_WITH_JSON = 12;
 
   // What an exact row of a few measures comes to, with some room.
-  private static final int USUAL_BYTES_IN_A_BLOCK = 32;
-  private static final int USUAL_BYTES_WITH_JSON = 112;
+  private static final int USUAL_BYTES_IN_A_BLOCK = 28;
+  private static final int USUAL_BYTES_WITH_JSON = 88;
 
   /** Kafka's default limit on a batch, less some room. */
   private static final int LARGEST_RECORD_BYTES = 1_000_000;
@@ -95,6 +96,15 @@ public final class ResultSender {
 
   /** Sends rows as the layout says. What is sent next shares the last of their batches. */
   public void send(ResultBlock rows, Iterable<Header> headers) {
+    send(rows, headers, () -> true);
+  }
+
+  /**
+   * The same, but it asks between two runs whether the rest is still of any use.
+   *
+   * @return false if it left any out, so that the transaction must be aborted
+   */
+  public boolean send(ResultBlock rows, Iterable<Header> headers, BooleanSupplier goesOn) {
     int[] starts =
         rows.streamStarts(
             (int) ((long) ResultBlock.MOST_BYTES * largestRecordBytes / LARGEST_RECORD_BYTES));
@@ -116,7 +126,12 @@ public final class ResultSender {
       first = first == null ? written.first() : first;
       out = written.out();
       out.handOver();
+      if ((run < runs || !begun.isEmpty()) && !goesOn.getAsBoolean()) {
+        begun.forEach(task -> task.cancel(false));
+        return false;
+      }
     }
+    return true;
   }
 
   private static Run finish(FutureTask<Run> task) {

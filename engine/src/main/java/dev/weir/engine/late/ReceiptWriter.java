@@ -64,6 +64,7 @@ public final class ReceiptWriter implements AutoCloseable {
   /** Null unless a write is under way, or has failed. */
   private ResultSender results;
 
+  private boolean lacksRows;
   private ReadableEndProbe probe;
 
   public ReceiptWriter(
@@ -81,11 +82,21 @@ public final class ReceiptWriter implements AutoCloseable {
     int batchBytes = Math.min(batchSize.begin(), largestBatchBytes);
     results = new ResultSender(writer.batchesTo(partition, layout.codec(), batchBytes), layout);
     sent.clear();
+    lacksRows = false;
   }
 
   /** Sends rows to its own partition. */
   public void send(ResultBlock rows, Iterable<Header> headers) {
     results.send(rows, headers);
+  }
+
+  /**
+   * The same in a transaction that cannot be committed once it is too late for a deadline. It then
+   * leaves the remaining rows out, so that they can sooner be written with their mark.
+   */
+  public void send(ResultBlock rows, Iterable<Header> headers, long dueMs) {
+    long untilMs = dueMs - DeadlineSchedule.LATE_MARGIN_MS;
+    lacksRows |= !results.send(rows, headers, () -> clock.getAsLong() <= untilMs);
   }
 
   /**
@@ -138,6 +149,9 @@ public final class ReceiptWriter implements AutoCloseable {
 
   /** The receipts are owed even if this throws, since the commit may still take effect. */
   public void commit() {
+    if (lacksRows) { // Only a clock that has stepped back gets here.
+      throw new KafkaException("A result was cut short at its deadline, so it is not committed");
+    }
     long dueMs = firstDueMs();
     sent.forEach(each -> dueMsByOffset.put(KafkaFutures.await(each.record).offset(), each.dueMs));
     sent.clear();

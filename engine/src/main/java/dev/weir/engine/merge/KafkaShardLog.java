@@ -360,13 +360,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     MergeDecision recorded =
         decision.withInputId(input.countedTopicIds()).withEdges(rendered.edges());
     PrimitiveIterator.OfLong duesMs = duesMs(decision).iterator();
+    long firstDueMs = duesMs(decision).min().orElse(Transactions.NO_DEADLINE);
     var transaction =
         new ShardTransaction(
             record ->
                 endsAResult(record)
                     ? receipts.send(record, duesMs.nextLong())
                     : receipts.send(record, Transactions.NO_DEADLINE),
-            receipts::send,
+            (rows, headers) -> receipts.send(rows, headers, firstDueMs),
             context.topics(),
             context.manifest(),
             shard);

@@ -78,6 +78,35 @@ class OverdueResultIT {
   }
 
   @Test
+  void aLongWriteStopsOnceItIsLateAndCannotBeCommittedEvenIfTheClockStepsBack() throws Exception {
+    int rows = 5 * ROWS;
+    long[] nowMs = {DUE_MS};
+    var partition = new TopicPartition(topics.results(), 0);
+    ResultPart part = ResultParts.of(job, 1, result(rows), List.of(false)).get(0);
+    try (Admin admin = kafka.admin()) {
+      admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
+      try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+          var results = new ReceiptWriter(kafka, writer, partition, () -> nowMs[0])) {
+        writer.claim();
+        results.begin(ResultLayout.of(job), ReadyBatchWriter.USUAL_BATCH_BYTES);
+        results.send(part.rows().orElseThrow(), List.of(), DUE_MS);
+        var last =
+            results.send(new ProducerRecord<>(topics.results(), 0, null, part.window()), DUE_MS);
+        results.flush();
+        nowMs[0] = 0;
+
+        assertThat(last.get().offset()).isBetween(1L, rows / 2L);
+        assertThatThrownBy(results::commit).hasMessageContaining("cut short");
+
+        writer.abort();
+        write(results, ROWS, Transactions.NO_DEADLINE);
+        results.commit();
+      }
+    }
+  }
+
+  @Test
   void aSuccessorFindsTheLastResultThatIsNotAbortedWithoutItsRows() throws Exception {
     var partition = new TopicPartition(topics.results(), 0);
     try (Admin admin = kafka.admin()) {
