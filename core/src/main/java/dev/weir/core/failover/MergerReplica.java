@@ -107,6 +107,7 @@ public final class MergerReplica {
   private volatile Set<Sign> rivalSigns = Set.of();
   private volatile long busySinceMs = Long.MAX_VALUE;
   private volatile boolean hasLongWindows;
+  private volatile int tailStrata;
   private volatile boolean expectsLongWindows;
   private volatile double rowsKeptShare = 1;
   private volatile Map<Long, Map<Integer, LeaderWindowOffsets>> edgesToRelay = Map.of();
@@ -399,6 +400,7 @@ public final class MergerReplica {
       observer.overloaded();
     }
     hasLongWindows = merger.hasLongWindows();
+    tailStrata = merger.tailStrata();
     rowsKeptShare = merger.rowsKeptShare();
     owedSinceMs = merger.owedSinceMs();
     ledgerMovedMs = log.nowMs();
@@ -425,6 +427,11 @@ public final class MergerReplica {
   /** Tells it whether it is the one that should lead, if the job has long windows. */
   public void isPreferred(boolean isPreferred) {
     share.prefer(isPreferred);
+  }
+
+  /** As {@link Merger#tailStrata}, when the last window was published. */
+  public int tailStrata() {
+    return tailStrata;
   }
 
   /** As {@link Merger#hasLongWindows}. */

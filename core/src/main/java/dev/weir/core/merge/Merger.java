@@ -341,6 +341,11 @@ public final class Merger {
     return memory.isFull();
   }
 
+  /** How many strata its windows have beyond those that it studies one by one. */
+  public int tailStrata() {
+    return running.tailStrata();
+  }
+
   /** Whether its windows have so many groups that a close is short of CPU. */
   public boolean hasLongWindows() {
     return running.tailStrata() > LONG_TAIL_STRATA;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** A node's merger role: two threads for each shard of which it has a replica. For any thread. */
@@ -78,11 +79,7 @@ public final class MergerReplicas implements AutoCloseable {
       }
     }
     if (collector.isEmpty() && !shards.isEmpty()) {
-      var schedule = new DeadlineSchedule(context.compiled().job());
-      collector =
-          QuietCollector.serialHeap()
-              .map(heap -> new QuietCollector(heap, schedule, context.clock()::nowMs))
-              .map(task -> context.start("collector", task));
+      collector = heapKeeper().map(task -> context.start("collector", task));
     }
     long heapEach = context.heapFor(HeapShare.MERGERS) / Math.max(1, shards.size());
     int room = roomIn(heapEach / 2);
@@ -100,6 +97,17 @@ public final class MergerReplicas implements AutoCloseable {
     if (isWarm) {
       becomeWarm();
     }
+  }
+
+  /** What keeps the node's collector out of its closes. */
+  private Optional<WorkerThread.Task> heapKeeper() {
+    var schedule = new DeadlineSchedule(context.compiled().job());
+    LongSupplier clock = context.clock()::nowMs;
+    LongSupplier strata =
+        () -> running.values().stream().mapToLong(each -> each.replica().tailStrata()).sum();
+    return QuietCollector.serialHeap()
+        .<WorkerThread.Task>map(heap -> new QuietCollector(heap, schedule, clock))
+        .or(() -> HeapGrower.g1Heap().map(heap -> new HeapGrower(heap, schedule, clock, strata)));
   }
 
   /** How many strata a merger may hold in so much of the heap. */

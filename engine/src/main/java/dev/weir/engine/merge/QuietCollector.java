@@ -58,13 +58,17 @@ final class QuietCollector implements WorkerThread.Task {
     WorkerThread.rest(Math.min(500, schedule.windowLengthMs() / 10));
   }
 
+  /** Whether the last close is over, and the next is not near. */
+  static boolean isQuiet(DeadlineSchedule schedule, long nowMs) {
+    long sinceCloseMs = nowMs - schedule.windowOf(nowMs);
+    return sinceCloseMs >= Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2)
+        && sinceCloseMs < schedule.windowLengthMs() * 3 / 4;
+  }
+
   void collectIfDue() {
     long nowMs = clock.getAsLong();
     long windowMs = schedule.windowOf(nowMs);
-    long quietMs = Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2);
-    boolean isQuiet =
-        nowMs >= windowMs + quietMs && nowMs < windowMs + schedule.windowLengthMs() * 3 / 4;
-    if (!isQuiet || windowMs == lookedInWindowMs) {
+    if (!isQuiet(schedule, nowMs) || windowMs == lookedInWindowMs) {
       return;
     }
     lookedInWindowMs = windowMs;

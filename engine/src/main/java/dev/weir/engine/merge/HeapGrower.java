@@ -1,0 +1,118 @@
+package dev.weir.engine.merge;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.engine.WorkerThread;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Grows a merger's heap between two closes, until it suits the number of its strata.
+ *
+ * <p>The G1 collector keeps a heap at about twice what is live. A close of many groups allocates
+ * nearly the other half, so most closes would have a pause and a marking. And what G1 adds by
+ * itself is first touched by whoever needs it, which is slow on a virtual machine. See
+ * journal/decisions/a-mergers-heap.md.
+ */
+final class HeapGrower implements WorkerThread.Task {
+
+  /** A stratum keeps about a kilobyte alive, and a window allocates two more for it. */
+  private static final long BYTES_PER_STRATUM = 5 << 10;
+
+  private static final long MOST_BYTES = 3L << 30;
+
+  /** With its header, it fills a region. Other threads may have to wait while one is touched. */
+  private static final int STEP_BYTES = (2 << 20) - 64;
+
+  /** What it needs of the JVM. */
+  interface Heap {
+    long mostBytes();
+
+    long usedBytes();
+
+    /** Touches some memory, which is in use for as long as the result is held. */
+    Object fill(int bytes);
+  }
+
+  private final Heap heap;
+  private final DeadlineSchedule schedule;
+  private final LongSupplier clock;
+  private final LongSupplier strata;
+
+  /** At first it is what any merger's heap soon comes to. */
+  private long touchedBytes = 256L << 20;
+
+  HeapGrower(Heap heap, DeadlineSchedule schedule, LongSupplier clock, LongSupplier strata) {
+    this.heap = heap;
+    this.schedule = schedule;
+    this.clock = clock;
+    this.strata = strata;
+  }
+
+  /** Empty if the node was given another collector. */
+  static Optional<Heap> g1Heap() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().equals("G1 Old Gen"))
+        .findAny()
+        .map(any -> new G1Heap());
+  }
+
+  @Override
+  public void step() {
+    growIfDue();
+    WorkerThread.rest(Math.min(500, schedule.windowLengthMs() / 10));
+  }
+
+  /** It lets go of all that it fills, and never takes the heap past a third of its limit. */
+  void growIfDue() {
+    long wanted = Math.min(BYTES_PER_STRATUM * strata.getAsLong(), MOST_BYTES);
+    wanted = Math.min(wanted, heap.mostBytes() / 3);
+    if (touchedBytes < wanted - wanted / 4) {
+      List<Object> held = new ArrayList<>();
+      while (heap.usedBytes() < wanted) {
+        if (!QuietCollector.isQuiet(schedule, clock.getAsLong())) {
+          return;
+        }
+        held.add(heap.fill(STEP_BYTES));
+      }
+      Reference.reachabilityFence(held);
+      touchedBytes = wanted;
+    }
+  }
+
+  @Override
+  public void finish() {}
+
+  @Override
+  public boolean holdsUpOthers() {
+    return false;
+  }
+
+  private static final class G1Heap implements Heap {
+    private boolean mayShrink = true;
+
+    @Override
+    public long mostBytes() {
+      return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public long usedBytes() {
+      return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
+    @Override
+    public Object fill(int bytes) {
+      if (mayShrink) { // The next marking would give most of it back.
+        mayShrink = false;
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .setVMOption("MaxHeapFreeRatio", "100");
+      }
+      return new byte[bytes];
+    }
+  }
+}
