@@ -1,6 +1,6 @@
 # From a result's columns straight to a few batches
 
-Status: current. It replaces how [blocks of columns](blocks-of-columns.md) are written, batched and leapt over. Their format stands.
+Status: current. It replaces how [blocks of columns](blocks-of-columns.md) are written, batched and leapt over. Their format stands. A row now [repeats the end of the one before](rows-in-order-of-counts.md).
 
 ## The problem
 

@@ -26,4 +26,16 @@ without the round trips, and 1, 2 and 2 with them and [the other changes](../../
 `OverloadedMergerTest` demands that every slow result is marked, and is written once from the third on. Two cases stay as `5f06c170` left them, since they pinned a guess and no promise:
 a write that ends at 1.75 s is committed unmarked, and the incomplete result that turns late ends its write at 1.92 s.
 
-**Left.** A write could stop when its margin passes, and need not be finished first.
+## At full size
+
+[The sixth run](../../runs/full-size-on-the-new-path.md) had 63 second writes. Their first writes took 0.53 to 1.7 s, and the median one had a fifth of its time left when the margin passed.
+
+A result cannot be both never written twice and always marked, since its rows carry the mark and leave before the write's length is known. So the mark stays, and a second write is made rarer and cheaper.
+
+| Option | Verdict |
+|---|---|
+| **Make an extrapolated result nearly as quick to write as an exact one,** from which its forecast comes | [Built](../../decisions/rows-in-order-of-counts.md). It has 0.38 of the bytes. If time follows bytes, three or four of the 63 remain. That is computed |
+| **Stop between two batches once the margin has passed** | Built. It helps a shard of over four batches, or a merger that is short of CPU. It was not timed. A result that was cut short cannot be committed, even if the clock steps back (`OverdueResultIT`) |
+| Withdraw the batches that the producer already has | It saves a fifth of a write on a window that is late anyway. An abort's timeout is also shorter than a flush's, which a slow link would meet |
+| Forecast by the median write, and not the shorter | A needless mark loses a punctual window, and a second write only delays a late one |
+| Patch the mark into the first write's bytes | `true` is shorter than `false`, so every record's length changes. Encoding is only 30 to 50 ms of a write |
