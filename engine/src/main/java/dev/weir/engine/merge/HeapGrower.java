@@ -25,6 +25,9 @@ final class HeapGrower implements WorkerThread.Task {
 
   private static final long MOST_BYTES = 3L << 30;
 
+  /** It outlasts a marking. */
+  private static final long SETTLING_MS = 10_000;
+
   /** With its header, it fills a region. Other threads may have to wait while one is touched. */
   private static final int STEP_BYTES = (2 << 20) - 64;
 
@@ -36,6 +39,9 @@ final class HeapGrower implements WorkerThread.Task {
 
     /** Touches some memory, which is in use for as long as the result is held. */
     Object fill(int bytes);
+
+    /** Says that the collector has had time to find out that none of those is held. */
+    void settle();
   }
 
   private final Heap heap;
@@ -45,6 +51,8 @@ final class HeapGrower implements WorkerThread.Task {
 
   /** At first it is what any merger's heap soon comes to. */
   private long touchedBytes = 256L << 20;
+
+  private long settlesAtMs = Long.MAX_VALUE;
 
   HeapGrower(Heap heap, DeadlineSchedule schedule, LongSupplier clock, LongSupplier strata) {
     this.heap = heap;
@@ -71,16 +79,25 @@ final class HeapGrower implements WorkerThread.Task {
   void growIfDue() {
     long wanted = Math.min(BYTES_PER_STRATUM * strata.getAsLong(), MOST_BYTES);
     wanted = Math.min(wanted, heap.mostBytes() / 3);
-    if (touchedBytes < wanted - wanted / 4) {
-      List<Object> held = new ArrayList<>();
-      while (heap.usedBytes() < wanted) {
-        if (!QuietCollector.isQuiet(schedule, clock.getAsLong())) {
-          return;
-        }
-        held.add(heap.fill(STEP_BYTES));
-      }
-      Reference.reachabilityFence(held);
+    if (touchedBytes < wanted - wanted / 4 && fillsTo(wanted)) {
       touchedBytes = wanted;
+    }
+    if (clock.getAsLong() >= settlesAtMs) {
+      settlesAtMs = Long.MAX_VALUE;
+      heap.settle();
+    }
+  }
+
+  private boolean fillsTo(long bytes) {
+    List<Object> held = new ArrayList<>();
+    try {
+      while (heap.usedBytes() < bytes && QuietCollector.isQuiet(schedule, clock.getAsLong())) {
+        held.add(heap.fill(STEP_BYTES));
+        settlesAtMs = clock.getAsLong() + SETTLING_MS;
+      }
+      return QuietCollector.isQuiet(schedule, clock.getAsLong());
+    } finally {
+      Reference.reachabilityFence(held);
     }
   }
 
@@ -93,7 +110,10 @@ final class HeapGrower implements WorkerThread.Task {
   }
 
   private static final class G1Heap implements Heap {
-    private boolean mayShrink = true;
+    private static final String LEAST_FREE = "MinHeapFreeRatio";
+
+    /** The JVM's own setting, while it is suspended. Otherwise null. */
+    private String leastFree;
 
     @Override
     public long mostBytes() {
@@ -107,12 +127,23 @@ final class HeapGrower implements WorkerThread.Task {
 
     @Override
     public Object fill(int bytes) {
-      if (mayShrink) { // The next marking would give most of it back.
-        mayShrink = false;
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-            .setVMOption("MaxHeapFreeRatio", "100");
+      if (leastFree == null) {
+        // A marking would otherwise add untouched memory now, and give most of it all back later.
+        leastFree = options().getVMOption(LEAST_FREE).getValue();
+        options().setVMOption(LEAST_FREE, "0");
+        options().setVMOption("MaxHeapFreeRatio", "100");
       }
       return new byte[bytes];
+    }
+
+    @Override
+    public void settle() {
+      options().setVMOption(LEAST_FREE, leastFree);
+      leastFree = null;
+    }
+
+    private static HotSpotDiagnosticMXBean options() {
+      return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     }
   }
 }

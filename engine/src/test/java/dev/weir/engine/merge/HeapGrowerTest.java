@@ -13,6 +13,7 @@ class HeapGrowerTest {
   private long mostBytes = 8192 * MIB;
   private long usedBytes = 256 * MIB;
   private long fillMs;
+  private int settlings;
 
   private final HeapGrower grower =
       new HeapGrower(
@@ -33,6 +34,11 @@ class HeapGrowerTest {
               usedBytes += bytes;
               return this;
             }
+
+            @Override
+            public void settle() {
+              settlings++;
+            }
           },
           new DeadlineSchedule(10_000, 2000),
           () -> nowMs,
@@ -45,6 +51,17 @@ class HeapGrowerTest {
 
     strata += strata / 10;
     assertThat(grow()).isEqualTo(grown);
+  }
+
+  @Test
+  void itLetsTheCollectorSizeTheHeapAgainOnceAndLater() {
+    grow();
+    assertThat(settlings).isZero();
+
+    nowMs += 20_000;
+    grow();
+    grow();
+    assertThat(settlings).isOne();
   }
 
   @Test
