@@ -51,7 +51,7 @@ Rounding gains next to nothing on the wire once rows are sorted. It spares each 
 
 **The goal of 1.2 times an exact window is missed.** A window that skipped has 1.36 times the bytes, and 2.3 times the CPU from the last partial on. Both were 2.6. Its draft is no quicker.
 
-`scripts/large-load-trial --readers 4 --load calm=20 --load burst=40 --load tail=10` ran three times in turn on a quiet machine, where a link costs nothing. The new side also had [a larger heap](a-mergers-heap.md), which was then dropped.
+`scripts/large-load-trial --readers 4 --load calm=20 --load burst=40 --load tail=10` ran three times in turn on a quiet machine, where a link costs nothing. The new side also had [a larger heap](a-mergers-heap.md).
 
 | In the four windows of the burst | Before | Now |
 |---|---|---|
