@@ -5,7 +5,6 @@
 
 | Id | Symptom | Test |
 |---|---|---|
-| GATEWAY-44 | A gateway with no room on disk is slow, or refuses totals, after inexact windows of the large load | None |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
@@ -33,7 +32,6 @@
 | SOURCES-2 | A query that groups by a field of another source's key leaves an invalid event out | `SqlMeaningTest` |
 | TABLES-28 | An outage's changes to a table are dated only if they are in order or fit the heap | `TableCopierTest` |
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
-| J-67 | A new gateway of a million groups is slow | None |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |

@@ -58,10 +58,12 @@ Budgets fall geometrically from four days of an average campaign's spend to one 
 
 From an unpacked release, outside the checkout, every command of getting-started worked as written. So did those of the pages on writing and changing a job, reading results, bills, queries, exports, verifying and tokens, with the addresses changed.
 Getting-started offered `weir init` in place of its job, though the later steps need that job's names and budget. That is mended. `./weir demo` ran from a fresh clone.
-TLS, OpenID Connect, PostgreSQL, followed tables and recovery were not followed by hand.
+One more job had a followed table, `unique` and a budget, behind TLS and a token, and was moved to a second cluster. Its bills and budget were right.
+OpenID Connect, PostgreSQL, an upgrade and recovery were not followed by hand.
 
 ## What remains
 
 1. Watch the demo on a quiet machine and on two cores. With the full burst it will skip, and most of its 24 campaigns will then miss the target. On two cores the burst may now be too small to show sampling.
 2. In the demo on crowded cores, nodes shed most decodes at 150,000 events/s while they reported an exact capacity of 260,000. That figure may flatter a job with breakdowns.
-3. The heaps that `deploy.md` advises were not measured again.
+3. After a move, a node's log blames the time in doubt on a restart of Kafka. It should name the move.
+4. The heaps that `deploy.md` advises were not measured again.

@@ -39,8 +39,8 @@ final class CommandsPage {
     page.paragraph(
         """
         Run them with [the launcher](../how-to/deploy.md#install). Each has `--help`, and exits 0 on success, 1 on a failure and 2 on a wrong command line.
-        A `TIME` is ISO 8601 (`2027-01-15T08:00:00Z`) or milliseconds since the epoch. Flags in bold are required.
-        `generate` and `verify` have [their own page](../how-to/verify.md). `kafka-tool CLASS` runs one of Kafka's own tools, such as `TopicCommand`.
+        A `TIME` is ISO 8601 (`2027-01-15T08:00:00Z`) or seconds or milliseconds since the epoch. Flags in bold are required.
+        `generate` and `verify` have [their own page](../how-to/verify.md). `kafka-tool CLASS` runs one of Kafka's own tools, such as `TopicCommand` or `consumer.ConsoleConsumer`.
         Commands that talk to Kafka, or about a running job, share these:
         """);
     Map<String, List<String>> common = new TreeMap<>();
