@@ -4,11 +4,14 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapBudget;
 import dev.weir.gateway.Gateway;
 import dev.weir.gateway.http.HttpListener;
+import dev.weir.gateway.http.Peer;
 import dev.weir.gateway.table.DiskCache;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Currency;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -99,13 +102,23 @@ public final class HttpOptions {
       description = "Show fields named *_micros as millionths of this currency, such as USD.")
   private Currency currency;
 
+  @Option(
+      names = "--peer",
+      paramLabel = "NAME=URL",
+      description =
+          "A gateway of the same job in another region, whose totals and budgets are added when a"
+              + " request has regions=all. Give it once for each other region.")
+  private List<String> peers = new ArrayList<>();
+
   OptionalLong historyBytes() {
     return historyMb == null ? OptionalLong.empty() : OptionalLong.of((long) historyMb << 20);
   }
 
   /** Opens the ports. */
   public Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap, Path dataDir) {
+    List<Peer> others = peers.stream().map(Peer::parse).toList();
     Gateway gateway = Gateway.start(options(heap), meters);
+    gateway.regions().setPeers(others);
     gateway.useDisk(
         diskMb == null ? DiskCache.in(dataDir) : new DiskCache(dataDir, (long) diskMb << 20));
     if (monitoringPort != null) {

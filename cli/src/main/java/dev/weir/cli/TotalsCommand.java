@@ -61,7 +61,10 @@ final class TotalsCommand {
         throw new SetupException("Nothing is saved in %s: %s".formatted(folder, e), e);
       }
       System.out.printf("Saved %s in %s.%n", describe(saved.job()), folder);
-      warn(saved.tallies(), Tally::missing, "have no result, so totals over them stay open");
+      warn(
+          saved.tallies(),
+          Tally::missing,
+          "have no result, so totals over them stay open. If nodes owe them, save while those run");
       warn(saved.tallies(), Tally::inexact, "are not exact, and cannot be recounted after a move");
       return 0;
     }

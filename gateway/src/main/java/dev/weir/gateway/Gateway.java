@@ -12,6 +12,7 @@ import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.http.ApiDataSource;
 import dev.weir.gateway.http.HttpListener;
 import dev.weir.gateway.http.MonitoringPort;
+import dev.weir.gateway.http.Regions;
 import dev.weir.gateway.http.Router;
 import dev.weir.gateway.log.BudgetKeeper;
 import dev.weir.gateway.log.ClusterStateFollower;
@@ -126,6 +127,11 @@ public final class Gateway implements AutoCloseable {
     disk = cache;
   }
 
+  /** Its peers in other regions are set here. */
+  public Regions regions() {
+    return router.regions();
+  }
+
   /** Also serves health and metrics, without tokens, on a second port. Returns its number. */
   public int openMonitoringPort(String host, int port) {
     monitoring = MonitoringPort.open(resolve(host, "--monitoring-host"), port, router);
@@ -153,6 +159,7 @@ public final class Gateway implements AutoCloseable {
     Job job = known.job(manifest);
     ResultStore store = ResultStore.of(known, StoreRoom.inLargerOf(options.historyBytes(), disk));
     store.advanceTo(clock.getAsLong());
+    regions().setSeeds(known.versions().stream().map(JobManifest::seed).toList());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus =
         () ->

@@ -16,6 +16,10 @@ public enum HoldReason {
   OVERDUE,
   /** The second, which a bid may end. */
   SILENT_SOURCE,
+  /** Another region's gateway did not answer. */
+  SILENT_REGION,
+  /** Another region's table lacks the row, or gives it another period. */
+  REGIONS_DIFFER,
   /** The table's topic has not been read lately, so the limit may have been cut. */
   STALE_TABLE,
   /** A window of the period lacks an unknown number of events, or may for want of late ones. */

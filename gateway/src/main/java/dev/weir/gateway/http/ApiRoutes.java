@@ -17,6 +17,7 @@ import org.eclipse.jetty.server.Request;
 record ApiRoutes(
     ApiDataSource source,
     SseStreams streams,
+    Regions regions,
     Optional<DemoButtonProxy> demo,
     Optional<Currency> currency) {
 
@@ -70,7 +71,11 @@ record ApiRoutes(
       throw ApiDataSource.behind();
     }
     if (!isStream) {
-      return Reply.of(api.list(view, params, currency, alone));
+      Regions.Own own =
+          (fresh, asOfMs, lone) -> api.ofRegion(api.view(name), fresh, currency, asOfMs, lone);
+      return regions
+          .answer(request, params, view.budget().byNames(), alone, own)
+          .orElseGet(() -> Reply.of(api.list(view, params, currency, alone)));
     }
     GroupFilter filter = api.takeFilter(view, params);
     return exchange -> streams.subscribe(api, view, filter, exchange);
@@ -93,7 +98,15 @@ record ApiRoutes(
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));
-      case "totals" -> Reply.of(results.totals(query).owningItemsOf(TOTAL_BYTES));
+      case "totals" -> {
+        Regions.Own own =
+            (fresh, asOfMs, lone) ->
+                new ResultsApi(source, job, fresh, access, currency, lone)
+                    .totalsOfRegion(query, asOfMs);
+        yield regions
+            .answer(request, params, AuthorizedGroupFilter.names(job, query), alone, own)
+            .orElseGet(() -> Reply.of(results.totals(query).owningItemsOf(TOTAL_BYTES)));
+      }
       case "cumulative" -> Reply.of(results.cumulative(query).owningItemsOf(TOTAL_BYTES));
       case "metrics" -> Reply.of(results.metrics(query).owningItemsOf(TOTAL_BYTES / 10));
       case "audit" -> Reply.of(results.audit(query));

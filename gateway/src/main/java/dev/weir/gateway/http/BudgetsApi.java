@@ -90,13 +90,48 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
       BudgetView view, QueryParameters params, Optional<Currency> currency, boolean alone) {
     Optional<CsvFormat.Money> csv =
         CsvFormat.Money.take(params, view.job(), view.query(), currency);
+    TotalsOrder order = takeOrder(view, params);
+    return format(answer(view, takeFilter(view, params), order, alone), csv);
+  }
+
+  /** This region's part of the same for all, with the windows that end by a time. */
+  RegionPart ofRegion(
+      BudgetView latest,
+      QueryParameters params,
+      Optional<Currency> currency,
+      long asOfMs,
+      boolean alone) {
+    Optional<CsvFormat.Money> csv =
+        CsvFormat.Money.take(params, latest.job(), latest.query(), currency);
+    TotalsOrder order = takeOrder(latest, params);
+    List<Allotment> rows = rowsOf(latest, takeFilter(latest, params), order);
+    long endMs = Math.min(asOfMs, asOfPage(latest, order).toMs());
+    var schedule = source.store().versions().scheduleAt(latest.query(), endMs);
+    BudgetView view =
+        latest.asOf(endMs < latest.toMs() ? schedule.windows().endAtOrBefore(endMs) : endMs);
+    List<Standing> own = view.standingsOf(rows, alone);
+    requireDuring(view, own);
+    return new RegionBudgets(
+        view,
+        stalenessOf(latest),
+        own,
+        (all, staleness) -> {
+          TotalsOrder.Leaders leaders = leadersOf(rows, all, order);
+          List<Standing> page = placesOf(leaders, rows).stream().map(all::get).toList();
+          return format(answer(view, staleness, rows.size(), page, leaders.next(view.toMs())), csv);
+        });
+  }
+
+  private static TotalsOrder takeOrder(BudgetView view, QueryParameters params) {
     List<Field> fields = view.fields();
     PageRequest page = PageRequest.take(params, MOST_ROWS, view.budget().byNames(), fields.size());
     String measure = view.budget().measure();
     Optional<String> sort =
         params.one("sort").map(key -> key.replaceFirst("^(-?)\\Q" + measure + "\\E$", "$1spent"));
-    TotalsOrder order = orderOf(view, sort, params.one("search").orElse(""), page);
-    Answer answer = answer(view, takeFilter(view, params), order, alone);
+    return orderOf(view, sort, params.one("search").orElse(""), page);
+  }
+
+  private static ChunkedBody format(Answer answer, Optional<CsvFormat.Money> csv) {
     ChunkedBody body =
         csv.isPresent()
             ? BudgetFormat.csv(answer, csv.get())
@@ -138,26 +173,13 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
     return answers;
   }
 
-  /** Pages in the order of their groups are each as of the latest window, since any order holds. */
   private Answer answer(BudgetView latest, GroupFilter filter, TotalsOrder order, boolean alone) {
     boolean isByGroups = order.field() >= 0;
-    BudgetView view =
-        isByGroups
-            ? latest
-            : latest.asOf(order.page().endMs(source.store(), latest.query(), latest.toMs()));
-    List<Allotment> rows =
-        view.table().select(filter).stream().filter(row -> order.matches(row.group())).toList();
-    order.page().requireRoomFor(rows.size(), "budgets");
+    BudgetView view = asOfPage(latest, order);
+    List<Allotment> rows = rowsOf(view, filter, order);
     List<Standing> all = isByGroups ? List.of() : view.standingsOf(rows, alone);
-    double[] keys = all.stream().mapToDouble(ORDERS.get(order.measure()).getValue()).toArray();
-    Arrays.setAll(keys, at -> Double.isFinite(keys[at]) ? keys[at] : Double.NaN);
-    TotalsOrder.Leaders leaders =
-        order.leadersOf(rows.size(), at -> rows.get(at).group(), at -> isByGroups ? 0 : keys[at]);
-    Map<GroupKeyValues, Integer> places =
-        IntStream.range(0, rows.size())
-            .boxed()
-            .collect(Collectors.toMap(at -> rows.get(at).group(), at -> at));
-    List<Integer> onPage = leaders.keys().stream().map(places::get).toList();
+    TotalsOrder.Leaders leaders = leadersOf(rows, all, order);
+    List<Integer> onPage = placesOf(leaders, rows);
     List<Standing> page =
         isByGroups
             ? view.standingsOf(onPage.stream().map(rows::get).toList(), alone)
@@ -165,17 +187,60 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
     return answer(view, rows.size(), page, leaders.next(view.toMs()));
   }
 
+  /** Pages in the order of their groups are each as of the latest window, since any order holds. */
+  private BudgetView asOfPage(BudgetView latest, TotalsOrder order) {
+    return order.field() >= 0
+        ? latest
+        : latest.asOf(order.page().endMs(source.store(), latest.query(), latest.toMs()));
+  }
+
+  private static List<Allotment> rowsOf(BudgetView view, GroupFilter filter, TotalsOrder order) {
+    List<Allotment> rows =
+        view.table().select(filter).stream().filter(row -> order.matches(row.group())).toList();
+    order.page().requireRoomFor(rows.size(), "budgets");
+    return rows;
+  }
+
+  /** An order by groups needs no standings. */
+  private static TotalsOrder.Leaders leadersOf(
+      List<Allotment> rows, List<Standing> all, TotalsOrder order) {
+    double[] keys = all.stream().mapToDouble(ORDERS.get(order.measure()).getValue()).toArray();
+    Arrays.setAll(keys, at -> Double.isFinite(keys[at]) ? keys[at] : Double.NaN);
+    return order.leadersOf(
+        rows.size(), at -> rows.get(at).group(), at -> order.field() >= 0 ? 0 : keys[at]);
+  }
+
+  private static List<Integer> placesOf(TotalsOrder.Leaders leaders, List<Allotment> rows) {
+    Map<GroupKeyValues, Integer> places =
+        IntStream.range(0, rows.size())
+            .boxed()
+            .collect(Collectors.toMap(at -> rows.get(at).group(), at -> at));
+    return leaders.keys().stream().map(places::get).toList();
+  }
+
   /** Adds what holds for every row, as of this moment. */
   Answer answer(BudgetView view, int groups, List<Standing> rows, Optional<PageCursor> next) {
+    requireDuring(view, rows);
+    return answer(view, stalenessOf(view), groups, rows, next);
+  }
+
+  private Answer answer(
+      BudgetView view,
+      Staleness staleness,
+      int groups,
+      List<Standing> rows,
+      Optional<PageCursor> next) {
+    List<HoldReason> common = commonReasons(view, staleness);
+    return new Answer(
+        view, staleness, groups, rows.stream().map(row -> row.also(common)).toList(), next);
+  }
+
+  private void requireDuring(BudgetView view, List<Standing> rows) {
     long fromMs =
         rows.stream()
             .mapToLong(row -> row.spending().period().startMs())
             .reduce(view.toMs(), Math::min);
     QueryAccess.requireDuring(source.store(), view.query(), access, fromMs, view.toMs());
-    Staleness staleness = stalenessOf(view);
-    List<HoldReason> common = commonReasons(view, staleness);
-    return new Answer(
-        view, staleness, groups, rows.stream().map(row -> row.also(common)).toList(), next);
   }
 
   Staleness stalenessOf(BudgetView view) {

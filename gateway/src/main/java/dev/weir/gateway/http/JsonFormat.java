@@ -265,6 +265,9 @@ final class JsonFormat {
     out.writeBooleanField("stale", staleness.isStale());
     out.writeNumberField("stale_ms", staleness.ms());
     silentSources(out, staleness);
+    if (!staleness.regions().isEmpty()) {
+      strings(out, "stale_regions", staleness.regions());
+    }
   }
 
   static void silentSources(JsonGenerator out, Staleness staleness) throws IOException {

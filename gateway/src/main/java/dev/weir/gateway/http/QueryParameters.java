@@ -3,6 +3,7 @@ package dev.weir.gateway.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.kafka.JsonRecords;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,6 +35,28 @@ final class QueryParameters {
     } catch (IllegalArgumentException e) {
       throw ApiError.badRequest("Write the query string as percent-encoded UTF-8.");
     }
+  }
+
+  /** One with those that are left, to be taken again. */
+  QueryParameters copy() {
+    QueryParameters copy = new QueryParameters((String) null);
+    copy.left.putAll(left);
+    copy.left.replaceAll((name, values) -> new ArrayList<>(values));
+    copy.understood.addAll(understood);
+    return copy;
+  }
+
+  /** Those that are left, to be added to a query string. */
+  String rest() {
+    StringBuilder text = new StringBuilder();
+    left.forEach(
+        (name, values) ->
+            values.forEach(value -> text.append("&" + encode(name) + "=" + encode(value))));
+    return text.toString();
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, StandardCharsets.UTF_8);
   }
 
   /** Generated clients cannot name a job's fields, so they send them inside {@code filter}. */

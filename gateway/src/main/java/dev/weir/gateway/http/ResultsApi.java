@@ -6,16 +6,19 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.health.SilentSource;
 import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.totals.CumulativeSeries;
+import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.gateway.totals.TotalsRules;
 import java.util.ArrayList;
 import java.util.Currency;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -158,7 +161,22 @@ final class ResultsApi {
   private ChunkedBody totals(Query query, List<String> by) {
     Optional<CsvFormat.Money> csv = takeCsv(query);
     Question question = new Question(query, by);
-    TotalsResponse totals = question.whole();
+    return format(question.whole(), csv);
+  }
+
+  /** This region's part of the totals of all, with the windows that end by a time. */
+  RegionPart totalsOfRegion(Query query, long asOfMs) {
+    List<String> by = takeBy();
+    Optional<CsvFormat.Money> csv = takeCsv(query);
+    Question question = new Question(query, by, asOfMs);
+    if (rulesOf(query).sketches().size() > 0) {
+      throw ApiError.badRequest(
+          "Percentiles and distinct counts are not added over regions. Use a query without them.");
+    }
+    return question.ofRegion(sum -> format(sum, csv).owningItemsOf(ApiRoutes.TOTAL_BYTES));
+  }
+
+  private static ChunkedBody format(TotalsResponse totals, Optional<CsvFormat.Money> csv) {
     return PageRequest.withNext(
         csv.isPresent()
             ? CsvFormat.totals(List.of(totals), csv.get())
@@ -179,6 +197,10 @@ final class ResultsApi {
     private final long overdueMs;
 
     Question(Query query, List<String> by) {
+      this(query, by, Long.MAX_VALUE);
+    }
+
+    Question(Query query, List<String> by, long asOfMs) {
       this.query = query;
       List<String> names = AuthorizedGroupFilter.names(job, query);
       PageRequest page = PageRequest.take(params, MOST_TOTALS, names, by.size());
@@ -193,7 +215,11 @@ final class ResultsApi {
       List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
       order = TotalsOrder.of(sort, search, page, byFields, measures);
       overdueMs = overdueMs(asked, query);
-      latestEndMs = latestEndMs(query, page);
+      long ownMs = latestEndMs(query, page);
+      latestEndMs =
+          asOfMs < ownMs
+              ? store.versions().scheduleAt(query, asOfMs).windows().endAtOrBefore(asOfMs)
+              : ownMs;
       range = resolve(asked, query, latestEndMs);
     }
 
@@ -203,7 +229,25 @@ final class ResultsApi {
 
     TotalsResponse over(RequestedWindowRange part, TotalsOrder onPage) {
       var ranking = new TotalsAdder(store, job, selection, part, alone).rank(positions, onPage);
-      RangeTotals.Sum sum = ranking.first();
+      return response(
+          part, ranking.first(), ranking.matches(), ranking.leaders().next(latestEndMs));
+    }
+
+    RegionPart ofRegion(Function<TotalsResponse, ChunkedBody> format) {
+      RangeTotals.Sum all = new TotalsAdder(store, job, selection, range, alone).add(positions);
+      var span = store.totals().span(query, range.fromMs(), range.toMs());
+      GroupTotal withoutRows =
+          positions.length == 0
+              ? all.totals().get(0) // Every region has that one.
+              : span.running(selection.filter().and(positions[0], List.of()), positions)
+                  .withoutRows(new GroupKeyValues(new String[positions.length]));
+      TotalsResponse own = response(range, all, all.totals().size(), Optional.empty());
+      return new RegionTotals(
+          rulesOf(query), store.totals().memory(), own, withoutRows, latestEndMs, order, format);
+    }
+
+    private TotalsResponse response(
+        RequestedWindowRange part, RangeTotals.Sum sum, int groups, Optional<PageCursor> next) {
       return new TotalsResponse(
           query,
           part,
@@ -217,9 +261,9 @@ final class ResultsApi {
           ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup(), sum.totals()),
           order.by(),
           measures,
-          ranking.matches(),
+          groups,
           sum.totals(),
-          ranking.leaders().next(latestEndMs));
+          next);
     }
   }
 

@@ -74,6 +74,7 @@ public final class Router extends Handler.Abstract {
    */
   private final FairRequestExecutor signIns = new FairRequestExecutor("weir-sign-in", 8, 4000);
 
+  private final Regions regions = new Regions();
   private volatile ApiRoutes api;
   private volatile Rehearsal rehearsal;
   private volatile HealthMetrics healthMeters;
@@ -96,6 +97,10 @@ public final class Router extends Handler.Abstract {
     this.connections = new ConnectionLimiter(meters);
   }
 
+  public Regions regions() {
+    return regions;
+  }
+
   ConnectionLimiter connections() {
     return connections;
   }
@@ -107,11 +112,14 @@ public final class Router extends Handler.Abstract {
    */
   public void serve(ApiDataSource source, Duration patience) {
     healthMeters = new HealthMetrics(source.health(), meters);
+    var threads = new RequestThreads(workers, archive);
+    regions.setHost(
+        new Regions.Host(threads, source.store().totals().memory().mostBytes(), this::inTurn));
     api =
         new ApiRoutes(
             source,
-            new SseStreams(
-                source, authenticator, patience, new RequestThreads(workers, archive), meters),
+            new SseStreams(source, authenticator, patience, threads, meters),
+            regions,
             demo,
             currency);
   }
