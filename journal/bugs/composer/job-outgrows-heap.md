@@ -18,3 +18,8 @@ windows to a larger one.
 A version's id is asked for each record, so the digest of its file is remembered. The file's hash code was tried first, but
 two jobs with the same `--seed` and start then had one id if their files collided
 (`JobHistoryTest.jobsWhoseFilesHaveOneHashCodeHaveDifferentIds`).
+
+**Later: each file was parsed more than once.** [The case of 400 versions](../../runs/bug-cases-on-the-new-path.md) took six minutes to start on crowded cores. A version's late counters depend on all earlier versions,
+and a starting node asked a fresh history for each source's topic, so it parsed every file once more for each source. `JobHistory.inputTopics` now parses only the latest (`JobHistoryTest.itsTopicsAreTold…`).
+Half of each parse was a pattern that trims a table's cells, and is now used only on cells that may need it: a file of 720 KB takes 75 ms of CPU, from 155.
+A start still parses every version once, and so does any command that needs the latest job. Storing each version's late counters with it would end that.

@@ -268,9 +268,9 @@ public final class JobHistory {
     return numbering.table(outline(first()));
   }
 
-  /** The topics of all its sources so far, in order. */
+  /** The topics of all its sources so far, in order. Unlike an outline, it parses only one file. */
   public List<String> inputTopics() {
-    return outline(latest()).topics();
+    return jobs.summary(latest()).outline().topics();
   }
 
   /** The first version on this cluster that has a source. */

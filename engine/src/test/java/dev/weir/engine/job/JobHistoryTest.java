@@ -10,6 +10,8 @@ import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +129,22 @@ class JobHistoryTest {
     assertThat(history.outline(old).toString()).doesNotContain("owner-1");
     assertThat(history.jobOf(history.outline(old))).isEqualTo(parsed);
     assertThat(history.find(file.formatted(1))).contains(old);
+  }
+
+  /** A starting node asks it of a fresh history for each source, and there may be hundreds. */
+  @Test
+  void itsTopicsAreToldWithoutParsingEarlierVersions() {
+    append(SECOND);
+    List<JobManifest> parsed = new ArrayList<>();
+    JobHistory watched =
+        history.parsedBy(
+            version -> {
+              parsed.add(version);
+              return version.job();
+            });
+
+    assertThat(watched.inputTopics()).isEqualTo(SECOND.job().topics());
+    assertThat(parsed).containsExactly(SECOND);
   }
 
   @Test

@@ -145,13 +145,24 @@ public final class CsvTable {
             .readValues(text.replaceFirst("^\uFEFF", ""))) {
       List<List<String>> all = lines.readAll();
       if (trims) {
-        all.forEach(line -> line.replaceAll(cell -> PADDING.matcher(cell).replaceAll("")));
+        all.forEach(line -> line.replaceAll(CsvTable::unpadded));
       }
       return all;
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "it is not CSV: " + e.getMessage().lines().findFirst().orElse(""), e);
     }
+  }
+
+  /** Few cells need the pattern, which would take half the time of parsing a large table. */
+  private static String unpadded(String cell) {
+    return !cell.isEmpty() && isVisible(cell.charAt(0)) && isVisible(cell.charAt(cell.length() - 1))
+        ? cell
+        : PADDING.matcher(cell).replaceAll("");
+  }
+
+  private static boolean isVisible(char letter) {
+    return letter > ' ' && letter <= '~';
   }
 
   private static String nameOf(Field column) {
