@@ -1,4 +1,6 @@
 package dev.weir.lab.subscribers;
+import java.util.Optional;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.LocalKafka;
@@ -130,7 +132,7 @@ public final class BurstBenchCommand implements Callable<Integer> {
           var streams = new SseClients(List.of(gateway.port()), receipts::add)) {
         gateway.awaitReady();
         for (int campaign = 0; campaign < subscribers; campaign++) {
-          String filter = "?campaign_id=" + LongHistory.campaign(campaign);
+          String filter = "?campaign_id=" + GeneratedAdEvent.campaignId(campaign);
           streams.join(campaign, "/api/queries/pacing/stream" + filter, "");
         }
         if (bots > 0) {
@@ -201,7 +203,8 @@ public final class BurstBenchCommand implements Callable<Integer> {
         new PacedTotalsClients(
             gateway.port(),
             campaigns,
-            (campaign, answer) -> truth.isRightTotal(campaign, parse(answer)),
+            GeneratedAdEvent::campaignId,
+            Optional.of((campaign, answer) -> truth.isRightTotal(campaign, parse(answer))),
             text -> say("Wrong: %s", text));
     gateway.await("/api/queries/pacing/latest?campaign_id=none", its -> its.has("window_end"));
     List<Long> all = new ArrayList<>();

@@ -1,4 +1,5 @@
 package dev.weir.lab.subscribers;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.kafka.JsonRecords;
@@ -44,7 +45,7 @@ record BurstBudgets(KafkaSettings kafka, BurstTruth truth, int campaigns) {
           new NewTopic("campaigns", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
       admin.createTopics(List.of(topic)).all().get();
       for (int campaign = 0; campaign < campaigns; campaign++) {
-        String id = LongHistory.campaign(campaign);
+        String id = GeneratedAdEvent.campaignId(campaign);
         byte[] row = JsonRecords.write(Map.of("campaign_id", id, "most", limitOf(campaign)));
         producer.send(new ProducerRecord<>("campaigns", id.getBytes(StandardCharsets.UTF_8), row));
       }
@@ -74,7 +75,7 @@ record BurstBudgets(KafkaSettings kafka, BurstTruth truth, int campaigns) {
 
   static String streamOf(int bot) {
     return IntStream.range(CAMPAIGNS_PER_BOT * bot, CAMPAIGNS_PER_BOT * (bot + 1))
-        .mapToObj(campaign -> "campaign_id=" + LongHistory.campaign(campaign))
+        .mapToObj(campaign -> "campaign_id=" + GeneratedAdEvent.campaignId(campaign))
         .collect(Collectors.joining("&", "/api/budgets/whole/stream?", ""));
   }
 
@@ -90,7 +91,7 @@ record BurstBudgets(KafkaSettings kafka, BurstTruth truth, int campaigns) {
   }
 
   private static int numberOf(JsonNode row) {
-    return Integer.parseInt(row.at("/group/campaign_id").asText().substring(1)) - 1_000_000;
+    return Integer.parseInt(row.at("/group/campaign_id").asText().substring(1));
   }
 
   /**

@@ -1,4 +1,5 @@
 package dev.weir.lab.subscribers;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
@@ -110,7 +111,7 @@ final class BurstResults implements AutoCloseable {
       if (spend > 0) {
         byte[] name =
             GroupNames.spell(
-                List.of(LongHistory.campaign(group / REGIONS), "region-" + group % REGIONS));
+                List.of(GeneratedAdEvent.campaignId(group / REGIONS), "region-" + group % REGIONS));
         int row = rows.append(name, 0, name.length, flags);
         double impressions = Math.ceil(spend / 2000);
         double clicks = Math.floor(impressions / 97);
