@@ -35,8 +35,8 @@ final class QueryResultHistory {
   /** What is known of one result, apart from its table. */
   private static final int RESULT_HEAP_BYTES = 2048;
 
-  /** A table on disk has a guide to its names, and an object for each page. */
-  private static final int TABLE_BYTES_PER_HEAP_BYTE = 256;
+  /** A table on disk has a guide to its names, a filter, and an object for each page. */
+  private static final int TABLE_BYTES_PER_HEAP_BYTE = 64;
 
   private final Job job;
   private final int jobVersion;
@@ -353,7 +353,7 @@ final class QueryResultHistory {
   /** What it takes of the heap even if its tables are on disk. */
   long heapBytes() {
     return periods.heapBytes()
-        + rowBytes / TABLE_BYTES_PER_HEAP_BYTE
+        + bytes() / TABLE_BYTES_PER_HEAP_BYTE
         + RESULT_HEAP_BYTES * byOffset.stream().mapToLong(Map::size).sum();
   }
 

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class ColumnarTable {
 
-  public static final ColumnarTable EMPTY = new ColumnarTable(List.of(), 0);
+  public static final ColumnarTable EMPTY = new ColumnarTable(List.of(), 0, FirstValues.ANY);
 
   private final Page[] pages;
 
@@ -26,11 +26,13 @@ public final class ColumnarTable {
   private final int fields;
   private final int size;
   private final long bytes;
+  private final FirstValues firstValues;
 
   /** Null until it is first searched. */
   private volatile NameGuide guide;
 
-  ColumnarTable(List<Page> pages, int fields) {
+  ColumnarTable(List<Page> pages, int fields, FirstValues firstValues) {
+    this.firstValues = firstValues;
     this.pages = pages.toArray(Page[]::new);
     this.fields = fields;
     size = pages.stream().mapToInt(Page::rows).sum();
@@ -61,6 +63,10 @@ public final class ColumnarTable {
 
   public long bytes() {
     return bytes;
+  }
+
+  FirstValues firstValues() {
+    return firstValues;
   }
 
   Page pageOf(int row) {
@@ -161,6 +167,6 @@ public final class ColumnarTable {
   /** Throws if it is not a table of this shape. */
   public static ColumnarTable read(WireReader in, int fields, int width, PageSpace space) {
     List<Page> pages = in.list(from -> new Page(space.keep(from.bytes()), width).checked());
-    return new ColumnarTable(pages, fields);
+    return new ColumnarTable(pages, fields, FirstValues.ANY);
   }
 }

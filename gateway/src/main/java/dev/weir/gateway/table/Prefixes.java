@@ -25,11 +25,16 @@ public final class Prefixes {
   private final long[] words;
   private final long[] masks;
 
+  /** Of their first values. */
+  private final int[] hashes;
+
   public Prefixes(List<byte[]> all) {
     this.all = all;
     shared = all.size() < 2 ? 0 : Math.max(0, Arrays.mismatch(all.get(0), all.get(all.size() - 1)));
     words = new long[all.size()];
     masks = new long[all.size()];
+    hashes = new int[all.size()];
+    Arrays.setAll(hashes, number -> FirstValues.hashOf(all.get(number), 0, all.get(number).length));
     Arrays.setAll(words, number -> SortableName.wordAt(all.get(number), shared));
     Arrays.setAll(masks, number -> Page.maskOf(all.get(number).length - shared));
   }
@@ -48,6 +53,10 @@ public final class Prefixes {
       }
     }
     for (int number = 0, row = from; number < size() && row < to; number++) {
+      // A prefix of no fields has no first value.
+      if (!table.firstValues().mayHave(hashes[number]) && all.get(number).length > 0) {
+        continue;
+      }
       row = table.nextFrom(all.get(number), row, size());
       for (; row < to && table.nameBeginsWith(row, all.get(number)); row++) {
         receiver.take(number, row);

@@ -30,6 +30,7 @@ public final class TableWriter {
   private final long nameBytesPerPage;
   private final List<Page> pages = new ArrayList<>();
   private final GroupNames names = new GroupNames();
+  private final FirstValues.Builder firstValues = new FirstValues.Builder();
 
   /** Null while a column has had nothing but 0. */
   private final double[][] columns;
@@ -125,6 +126,7 @@ public final class TableWriter {
 
   private void endPage() {
     pages.add(new Page(space.keep(Page.pack(names, columns)), columns.length));
+    firstValues.addAll(names);
     names.clear();
   }
 
@@ -132,6 +134,6 @@ public final class TableWriter {
     if (names.size() > 0) {
       endPage();
     }
-    return new ColumnarTable(pages, fields);
+    return new ColumnarTable(pages, fields, firstValues.build());
   }
 }

@@ -1,6 +1,4 @@
 package dev.weir.lab.subscribers;
-import java.util.Optional;
-import dev.weir.tools.traffic.GeneratedAdEvent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.LocalKafka;
@@ -10,6 +8,7 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.subscribers.BurstResults.Kind;
 import dev.weir.query.JobFile;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;

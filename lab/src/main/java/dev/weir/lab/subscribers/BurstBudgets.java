@@ -1,9 +1,9 @@
 package dev.weir.lab.subscribers;
-import dev.weir.tools.traffic.GeneratedAdEvent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,4 @@
 package dev.weir.lab.subscribers;
-import dev.weir.tools.traffic.GeneratedAdEvent;
 
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
@@ -16,6 +15,7 @@ import dev.weir.engine.block.ResultSender;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.produce.ReadyBatchWriter;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
