@@ -9,7 +9,7 @@ Many of them were no more than a duration, or one sighting on the main path that
 | Give each a test that asserts a speed | It would pass on a fast machine and fail the suite |
 | **Fix it, test it, or say here why it is no open bug** | Chosen. Targets of speed belong in [the benchmarks](../../docs/internals/benchmarks.md), with their misses |
 
-UNIQUE-2, HELP-2, J-58, START-9, GATEWAY-44 and J-67 have entries of their own.
+UNIQUE-2, HELP-2, START-9 and GATEWAY-44 have entries of their own.
 
 ## Fixed, or given a test
 
@@ -38,3 +38,6 @@ In each, the result was marked late or flagged, and no answer was wrong. **None 
 | J-34, J-40, J-41 | The large load, and `HOP` over many groups, were late | Missed targets of speed. [The runs at full size](../runs/full-size-on-the-new-path.md) have later figures for the first |
 | J-56, J-66 | Bounds were wider than their targets | Missed targets of accuracy for a given CPU |
 | J-71 | Under `--exact` a partition must fit on one core, and a new node took 28 to 38 s to help | Speed |
+| J-58 | At full size, [windows left under 0.1% of their input unread](../runs/large-load.md#the-fourth-run) with no fault | Sightings on the old path, never traced. Later ones came with partials that slow brokers saved late |
+| HELP-1 | Two faults of readers left input unread in simulation | Each seed that showed it is mended. None of 700 further seeds did |
+| J-67 | A new gateway of a million groups was slow | A missed target of speed. A gateway now warms up before it passes `/readyz` |
