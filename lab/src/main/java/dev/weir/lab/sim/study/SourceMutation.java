@@ -78,8 +78,8 @@ enum SourceMutation {
       "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4"),
   GAPS_NOT_REPORTED(
       "merge/Merger",
-      "List.of() : windows.gaps(nowMs)",
-      "List.of() : List.of()",
+      "windows.gaps(nowMs, settings.waitsForAll())",
+      "List.<Gap>of()",
       "peak --faults partial-lost --moments=-7000");
 
   private static final String SKIPPING = "skipping --windows 2 --draws 6 --rate 20000 ";
