@@ -140,6 +140,25 @@ class DurableRollupsTest {
   }
 
   @Test
+  void copiesInDoubtInsideADayWidenItStillWhenItIsOld() {
+    var none = Map.of("before", 0, "after", 0);
+    publish(
+        0,
+        DAY,
+        draft ->
+            draft.with("start_doubt", none).with("end_doubt", none).with("copies_in_doubt", 3));
+    double mostOfThree = 3 * 1_000_000;
+    assertThat(spend(writer, 0, DAY).high()).isEqualTo(exactly(0, DAY).high() + mostOfThree);
+    assertThat(spend(writer, ODD + 1, DAY)).isEqualTo(exactly(ODD + 1, DAY));
+
+    publish(DAY, END, draft -> draft);
+    rollups.expire(SavedPart.Tier.QUARTERS);
+
+    assertThat(spend(gateway(), 0, DAY).high()).isEqualTo(exactly(0, DAY).high() + mostOfThree);
+    assertThat(spend(gateway(), DAY, 2 * DAY).isExact()).isTrue();
+  }
+
+  @Test
   void anOldDayIsTotalledAcrossAChangeOfJob() {
     publish(0, ODD + 7, draft -> draft);
     log.change(writer, ODD + 7, Log::withDeviceInKey);
