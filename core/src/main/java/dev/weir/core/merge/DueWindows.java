@@ -79,6 +79,9 @@ final class DueWindows {
 
   private long electingWindowMs = -1;
 
+  /** The last window that was not cut off, since its close is slow. See {@link CloseTimes}. */
+  private long uncutWindowMs = -1;
+
   /** Whether it has waited so long that a result with missing input would be late as well. */
   private boolean isLeftToBeWhole;
 
@@ -158,7 +161,8 @@ final class DueWindows {
         window.isClosed(windows.partitions) ? Math.max(window.heardMs, resumedMs) : progressMs;
     long quietMs = readToMs - Math.max(heardMs, schedule.cutoffMs(oldest));
     boolean isCounted = nowMs >= window.askedMs + LATE_EDGES_WAIT_MS;
-    boolean isQuiet = quietMs > Merger.PATIENCE_MS && isCounted;
+    long patienceMs = oldest == uncutWindowMs ? LONGEST_ELECTION_MS : Merger.PATIENCE_MS;
+    boolean isQuiet = quietMs > patienceMs && isCounted;
     boolean givesUp =
         waitsForAll
             ? isQuiet
@@ -215,6 +219,7 @@ final class DueWindows {
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
     long graceMs = closes.graceMs(windowMs == windows.ledger.settledBeforeMs());
+    uncutWindowMs = !waitsForAll && graceMs >= schedule.deadlineMs() ? windowMs : uncutWindowMs;
     return !waitsForAll
         && nowMs >= schedule.cutoffMs(windowMs) + graceMs
         && readToMs >= schedule.cutoffMs(windowMs) - UNREAD_AT_CUTOFF_MS

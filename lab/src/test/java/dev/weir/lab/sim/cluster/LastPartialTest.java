@@ -27,6 +27,11 @@ class LastPartialTest {
   }
 
   @Test
+  void withStillMoreItHoldsUnderHalfOfThat() {
+    assertThat(strataOfLastPartial(200_000)).isBetween(60_000, 90_000);
+  }
+
+  @Test
   void withFewStrataNoExtraPartialIsSent() {
     assertThat(strataOfLastPartial(2000)).isGreaterThan(3000);
   }

@@ -124,6 +124,18 @@ class LongTailReadingTest {
     assertThat(cluster.witness().intake(2).missesInput()).isFalse();
   }
 
+  @Test
+  void itWaitsOnlyAWhileForAReaderThatIsGoneAndTheNextWindowDoesNotWait() {
+    SimulatedCluster cluster = cluster(1, 0.5, WINDOW_MS, SLOW_CLOSE);
+    cluster.runUntil(3 * WINDOW_MS - 500);
+    cluster.kill(cluster.nodes().get(0));
+    cluster.runUntil(4 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().intake(2).missesInput()).isTrue();
+    assertThat(cluster.witness().intake(2).delayMs()).isBetween(5000L, 8000L);
+    assertThat(cluster.witness().intake(3).delayMs()).isLessThan(2000);
+  }
+
   /** Its total's variance follows the mean odds, which no spread of the same skips could lower. */
   @Test
   void aReaderThatMustSkipMostOfAWindowDoesSoEvenly() {
