@@ -100,6 +100,9 @@ public final class CursorGroup {
   /** Whether its cursors may soon lend, for which they must know where their window ends. */
   boolean seeksWindowEnds;
 
+  /** Whether some partial that its reader has sent is not yet saved. */
+  boolean isSaving;
+
   /** Until then the partials of contested tasks are held back. */
   private long holdsContestedUntilMs;
 
@@ -541,19 +544,23 @@ public final class CursorGroup {
 
   /**
    * Whether it is time to send a large partial, so that mergers add it before the window ends. A
-   * reader that is barely keeping up does not, since the extra partial could make it skip.
+   * reader that is barely keeping up does not, since the extra partial could make it skip. Nor does
+   * a second help if it would only queue behind the first.
    */
   private boolean wouldDelayClose(long endMs, long nowMs) {
-    long leadMs = tickedMs < endMs - LAST_PARTIAL_MS ? LAST_PARTIAL_MS : VERY_LAST_PARTIAL_MS;
-    return tickedMs < endMs - leadMs
-        && endMs - leadMs <= nowMs
-        && !isClosing(nowMs)
-        && nowMs - sentMs > leadMs / 2
-        && partials.unsentStrata() >= STRATA_THAT_DELAY_A_CLOSE
-        && (leadMs == LAST_PARTIAL_MS
-            ? isSkipping(nowMs)
-                || shedder.meanLagMs(ready, nowMs) <= (double) schedule.readerLagMs()
-            : !isSkipping(nowMs) && shedder.meanLagMs(ready, nowMs) <= (double) schedule.roundMs());
+    boolean isSecond = tickedMs >= endMs - LAST_PARTIAL_MS;
+    long leadMs = isSecond ? VERY_LAST_PARTIAL_MS : LAST_PARTIAL_MS;
+    if (tickedMs >= endMs - leadMs
+        || nowMs < endMs - leadMs
+        || isClosing(nowMs)
+        || nowMs - sentMs <= leadMs / 2
+        || partials.unsentStrata() < STRATA_THAT_DELAY_A_CLOSE) {
+      return false;
+    }
+    double lagMs = shedder.meanLagMs(ready, nowMs);
+    return isSecond
+        ? !isSaving && !isSkipping(nowMs) && lagMs <= (double) schedule.roundMs()
+        : isSkipping(nowMs) || lagMs <= (double) schedule.readerLagMs();
   }
 
   /**

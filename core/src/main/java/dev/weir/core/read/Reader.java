@@ -37,6 +37,11 @@ public final class Reader {
      * together, once this output and all earlier ones are saved.
      */
     void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints);
+
+    /** Whether any output has yet to be saved. */
+    default boolean isSaving() {
+      return false;
+    }
   }
 
   /**
@@ -437,6 +442,7 @@ public final class Reader {
     boolean grows = partitionsAtPlanBefore > 0 && live.shedder().clusterHasRoom();
     scanners.growth = grows ? Math.min(MOST_GROWTH, growth) : 1;
     lender.tick(nowMs);
+    live.isSaving = setup.outbox().isSaving();
     live.tick(nowMs);
     late.tick(nowMs);
   }

@@ -205,7 +205,8 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     return bytes > maxBytes;
   }
 
-  boolean isEmpty() {
-    return bytes == 0;
+  @Override
+  public boolean isSaving() {
+    return bytes > 0;
   }
 }

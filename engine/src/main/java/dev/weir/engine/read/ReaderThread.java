@@ -302,7 +302,7 @@ final class ReaderThread implements WorkerThread.Task {
     try (input) {
       reader.release(reader.partitions());
       long untilMs = clock.nowMs() + HANDOVER_MS;
-      while (!outbox.isEmpty() && clock.nowMs() < untilMs) {
+      while (outbox.isSaving() && clock.nowMs() < untilMs) {
         WorkerThread.rest(5);
         outbox.pump();
       }

@@ -14,6 +14,7 @@ import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,18 +33,38 @@ class LastPartialTest {
   }
 
   @Test
+  void butNotIfAnotherPartialWouldOnlyQueueBehindTheLast() {
+    assertThat(strataOfLastPartial(200_000, true)).isGreaterThan(180_000);
+  }
+
+  @Test
   void withFewStrataNoExtraPartialIsSent() {
     assertThat(strataOfLastPartial(2000)).isGreaterThan(3000);
   }
 
-  /** Each event is a stratum of its own. */
   private static int strataOfLastPartial(int eventsPerSecond) {
+    return strataOfLastPartial(eventsPerSecond, false);
+  }
+
+  /** Each event is a stratum of its own. */
+  private static int strataOfLastPartial(int eventsPerSecond, boolean isSlowToSave) {
     Job job = SimulatedJobs.pacing(95);
     var scanning =
         new BatchScanner.Setup(
             new CompiledJob(job), new PackedDecoder(job), 1, 1, (partition, offset, why) -> {});
     List<Integer> strata = new ArrayList<>();
-    Reader.Outbox outbox = (output, reached) -> strata.add(output.partials().get(0).strata());
+    Reader.Outbox outbox =
+        new Reader.Outbox() {
+          @Override
+          public void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+            strata.add(output.partials().get(0).strata());
+          }
+
+          @Override
+          public boolean isSaving() {
+            return isSlowToSave;
+          }
+        };
     Reader reader = new Reader(new Reader.Setup(scanning, false, outbox, strata::size));
     reader.room(1 << 20);
     reader.assign(0, new Checkpoint(START_MS, 0, true, START_MS));
