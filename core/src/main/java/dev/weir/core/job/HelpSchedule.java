@@ -89,13 +89,14 @@ public record HelpSchedule(DeadlineSchedule schedule) {
   }
 
   /**
-   * A reader lends what it could not read by this time. Every shard waits for the slowest reader,
-   * so that is as soon after the close as a helper could have the same offsets saved.
+   * A reader lends what it could not read by this time. A close of many groups has no time to
+   * spare, so there it is as soon as a helper could have the same offsets saved.
    */
-  public long finishesAloneByMs(long window, long nowMs) {
+  public long finishesAloneByMs(long window, boolean hasManyGroups, long nowMs) {
     long endMs = schedule.endMs(window);
+    long usualMs = endMs + schedule.deadlineMs() / 4;
     long helpedMs = Math.max(endMs + roundMs(), nowMs + 2 * loanTakesMs());
-    return Math.min(helpedMs, endMs + schedule.deadlineMs() / 4);
+    return hasManyGroups ? Math.min(helpedMs, usualMs) : usualMs;
   }
 
   /** About how long a short range takes from being lent to being read. */

@@ -86,7 +86,8 @@ final class BacklogLender {
     double speed = shedder.presentSpeed(cursors.get(0));
     double roundOffsets = speed * (double) schedule.roundMs();
     boolean hasTasks = cursors.stream().anyMatch(cursor -> !cursor.isOwn());
-    long dueMs = hasTasks ? times.dueMs(windowMs) : times.finishesAloneByMs(windowMs, nowMs);
+    long aloneByMs = times.finishesAloneByMs(windowMs, shedder.isLongTailed(), nowMs);
+    long dueMs = hasTasks ? times.dueMs(windowMs) : aloneByMs;
     long leftMs = Math.max(dueMs - nowMs, times.loanTakesMs());
     double excess = -SURE_SHARE * speed * (double) leftMs;
     double backlog = 0;

@@ -145,6 +145,10 @@ final class LoadShedder {
     return decodesAll;
   }
 
+  boolean isLongTailed() {
+    return throughput.isLongTailed();
+  }
+
   /** Whether it would be faster if it decoded only a sample. */
   boolean couldDecodeLess() {
     return decodesAll && !decodesAllItReads;
