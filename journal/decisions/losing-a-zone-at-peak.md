@@ -1,6 +1,6 @@
 # What does it take to keep a large window whole when readers die?
 
-Status: current. It follows [help by gaps](help-by-gaps.md), which had only been simulated.
+Status: current. It follows [help by gaps](help-by-gaps.md), which had only been simulated. [A later entry](one-way-to-mend.md) settles items 2, 4 and 5 of what remains.
 
 **Problem.** The large load keeps its spend within ±1% only if nearly nothing is skipped. On real processes, a third of the readers dying 1.1 s before a close cost that window 41% of its spend, or 19% of its input.
 At full size, overlapping partials took 0.42 of a merger's two cores, and the planner 0.33, so that slow closes never recovered.

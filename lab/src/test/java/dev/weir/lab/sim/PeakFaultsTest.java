@@ -3,6 +3,7 @@ package dev.weir.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six readers are 60% busy, unless a test says otherwise. Time is virtual. */
 class PeakFaultsTest {
@@ -47,6 +48,15 @@ class PeakFaultsTest {
   @Test
   void aShardStaysWholeIfAReaderDiesWithBothReplicasOfTheFirst() {
     assertThat(StudyRun.of("peak --runs 1 --seed 258").exit()).isZero();
+  }
+
+  /** Helpers aim to be done 0.4 s before the cutoff, however long their partials take to save. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: HELP-1, a rescue misses the cutoff if partials are slow to save",
+      withExceptions = AssertionError.class)
+  void aZonesDeathLeavesNothingUnreadThoughPartialsAreSlowToSave() {
+    assertThat(StudyRun.of("peak --save-ms 400 --faults zone --moments=250").exit()).isZero();
   }
 
   private static String assertAllRead(String options) {
