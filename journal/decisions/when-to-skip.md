@@ -1,6 +1,6 @@
 # When should a reader of many groups skip, and how?
 
-Status: current.
+Status: current. [A later entry](the-slowest-reader.md) replaces rule 6, and limits the first skip further.
 
 **Problem.** With a million groups a skip of 0.4% left 33% of spend within ±1%, and made the window late. Readers still began to skip by rules made for few groups.
 Those that had to skip did so unevenly. At full size, mergers cut input off at 1.3 s from results that were then late all the same.
