@@ -10,9 +10,11 @@ and `weir accept` said that no time was in doubt.
 
 ## The choices
 
+The rejected options were weighed from the code, and not built.
+
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| What is copied | Rollups, versions, acceptances, schemas, notices of stragglers and the ids of alerts | Results too: some hundred times the bytes, and every offset in the rollups would have to be rewritten. The price is that ranges before a move must be whole quarters |
+| What is copied | Rollups, versions, acceptances, schemas, notices of stragglers and the ids of alerts | Results too: rows for each window and not each quarter, and every offset in the rollups would have to be rewritten. The price is that ranges before a move must be whole quarters |
 | What the job is on the new cluster | The same history, with a version that is marked `moved`. `JobHistory.first()` is the first version that ran here, which is what nearly all of its callers meant | A new job to readers and mergers, with a past that only gateways know. Versions would have two numberings, and counters of late events name the versions that they serve |
 | The quarter in progress | The save adds it up from results, with the gateway's own `GapFiller` and `RollupWriter`, into a file | Only what gateways had saved: up to 15 minutes short, and at another time for each query |
 | Where a running job's copy ends | At the newest window of any query and shard. It then waits for the others to reach that | At the oldest: one query that is stuck for a day would cost every query that day |
@@ -32,12 +34,14 @@ and after the move, killed the load with SIGKILL after its first rollup, accepte
 given equalled it. The plain queries were exact across both moves. Open for good were 17 windows in event time (2 of lateness and 15 of earliness), the one long window, and 2 of `unique`.
 For those, `weir verify` over the whole time reports refused bills. `weir replay` declined the two windows of `unique` that followed the doubt, once that was accepted.
 
+A restore into the same cluster, after `weir remove`, gave exact totals and bills for the last whole quarter in each query that was asked. That in event time had no upper bound and no bill until the gap was accepted.
+
 The machine had over ten times as many runnable threads as cores, so these are upper limits, of one run each:
 
 | Copy | Size | `weir totals save` | `weir totals load` |
 |---|---|---|---|
 | 6 queries, 3 groups, 2 minutes | | 14 to 15 s | 10 to 15 s |
-| 1 query, about 150,000 groups, 6 minutes, all from results | 3.4 MB | 14 s | 10 s |
+| 1 query, half of 752,000 events in 196,910 groups, 6 minutes, all from results | 3.4 MB | 14 s | 10 s |
 | 1 query, 10 days of empty quarters, 972 rollups | | 35 s | 40 s |
 
 ## What went wrong

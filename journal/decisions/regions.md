@@ -1,12 +1,14 @@
 # Regions are added by the gateway that is asked, from whole parts
 
-Status: current.
+Status: current. It landed in d698694be.
 
 ## The problem
 
 A network in several regions had to mirror every raw event to one cluster to get one figure, and a budget could not see what other regions had spent.
 
 ## The choices
+
+The rejected options were not built.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
