@@ -47,4 +47,4 @@ groups. Kafka, the producer, 300 listeners, the node and the gateway shared thre
 | The 50 with least left, at first and again | 1.7, 0.5 |
 
 One thread reads and sorts a window's rows, which took about a second in a profile. So the goal needs the shards to be read in parallel, however cheap budgets become.
-Working streams out once for a window, and not for each shard, made no difference that showed above the noise.
+[They now are](gateways-in-a-burst.md). Working streams out once for a window, and not for each shard, made no difference that showed above the noise.
