@@ -264,9 +264,16 @@ class GatewayIT {
 
       try (Gateway one = follow(site.kafka(), job, manifest);
           Gateway other = follow(site.kafka(), job, manifest)) {
-        JsonNode totals = awaitAnswer(one.port(), question, answer -> answer.has("rows"));
-        assertThat(awaitAnswer(other.port(), question, answer -> answer.has("rows")))
-            .isEqualTo(totals);
+        List<JsonNode> answers =
+            await()
+                .atMost(Site.PATIENCE)
+                .until(
+                    () -> List.of(ask(one.port(), question), ask(other.port(), question)),
+                    both ->
+                        both.stream().allMatch(answer -> answer.has("rows"))
+                            && recountsIn(both.get(0)) == recountsIn(both.get(1)));
+        JsonNode totals = answers.get(0);
+        assertThat(answers.get(1)).isEqualTo(totals);
         Map<String, Long> truth = spendByCampaign(site);
         // A twentieth of a core may read nothing by the deadline. The total must then say so.
         assertThat(totals.findValuesAsText("campaign_id"))
@@ -286,6 +293,10 @@ class GatewayIT {
         }
       }
     }
+  }
+
+  private static int recountsIn(JsonNode totals) {
+    return totals.required("recounted_windows").asInt();
   }
 
   private static void assertCovers(JsonNode row, long truth) {
