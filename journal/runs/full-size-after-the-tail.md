@@ -1,5 +1,6 @@
 # The large load at full size, once small skips are gone
 
-### 7. Do readers stop skipping, and are results sooner?
+### 8. Every row of the target, on the final design
 
-**Questions.** With the changes that [the first six runs](full-size-on-the-new-path.md) asked for, are bursts exact and on time? What do a reader's, a merger's and a zone's deaths cost? Do gateways keep up? Does a large heap that is touched beforehand help a merger?
+**Questions.** With the brokers' page caches full from the start, are three bursts exact and on time, the first included? What do the three deaths cost? What do 24 and 12 readers, and blocks, give?
+Do a thousand nodes hold on 54 brokers? What does a broker's death cost with three replicas of the input?
