@@ -76,3 +76,10 @@ No offset counted twice in those runs, and replay was identical. Thousands of se
 4. **A stall past the cutoff** still leaves ends unproved. Such a window should wait, and be late.
 5. **`--exact` and recounts** do not use the planner. With it, `RereadTimer` and the waits of a handover could go.
 6. The planner's CPU with 1,000 readers has not been measured.
+
+## Later: a second copy of a rescue
+
+`simulate stragglers --disturbances 12` missed input in one window on seeds 1 and 2, once nodes reported each partial at once. An owner that had been cut off came back 0.3 s after the close, and its stale partial arrived.
+While one rescuer was unfinished, shards preferred that partial to the finished rescuers', and said that they lacked all after it. Those tails went again to helpers that had already sent them, whose two copies then clashed.
+The planner now mends nothing that a rescuer has delivered until the window's other rescuers are done, and the shard has read that far. Both seeds pass.
+Going back to the slower reports, or to the older guess of a tail's size, also made seed 2 pass, but only by changing its timing.

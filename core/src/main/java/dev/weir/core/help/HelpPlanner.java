@@ -286,7 +286,9 @@ public final class HelpPlanner {
     lacking.forEach(
         (gap, readToMs) -> {
           long until = Math.min(owedFrom(gap, readToMs), book.underWayFrom(gap, readToMs));
-          if (until > gap.from() && vainAttempts(gap) < MOST_ATTEMPTS) {
+          if (until > gap.from()
+              && vainAttempts(gap) < MOST_ATTEMPTS
+              && !book.awaitsOtherRescuers(gap, readToMs)) {
             handOut(contested(gap), until);
           }
         });

@@ -54,6 +54,11 @@ final class TaskBook {
 
     long usedMs;
     boolean isHedged;
+
+    boolean hasRescueSince(long timeMs) {
+      return open.stream().anyMatch(given -> given.task().isRescue())
+          || deliveries.stream().anyMatch(each -> each.task().isRescue() && each.atMs() >= timeMs);
+    }
   }
 
   /** Longer than mergers wait for a late window of which nothing is heard. */
@@ -166,6 +171,18 @@ final class TaskBook {
       }
     }
     return from;
+  }
+
+  /**
+   * Whether a rescuer has delivered a gap, and a shard that had read up to a time may yet use that.
+   * Until the window's other rescuers are done too, it may prefer a partial that the owner sent on
+   * its return, and then lacks all that follows. A second copy would clash with the first.
+   */
+  boolean awaitsOtherRescuers(Gap gap, long readToMs) {
+    return read(gap).deliveries.stream().anyMatch(d -> d.task().isRescue() && d.to() > gap.start())
+        && pages.entrySet().stream()
+            .filter(entry -> entry.getKey().windowMs() == gap.windowMs())
+            .anyMatch(entry -> entry.getValue().hasRescueSince(readToMs));
   }
 
   /** How often a gap's first offset was read by a contested task since a time, to no effect. */
