@@ -112,7 +112,7 @@ class SchemaRegistryIT {
           .atMost(Site.PATIENCE)
           .untilAsserted(() -> assertThat(totalOf(site, "z")).isEqualTo(60));
 
-      node.stop(Duration.ofSeconds(30));
+      site.stopAndAwaitResults(node);
       registry.forget(1);
       site.run("replay", "--into", site.input() + "_again");
       assertThat(records(site, site.input() + "_again"))
