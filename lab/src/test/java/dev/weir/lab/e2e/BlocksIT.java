@@ -70,7 +70,7 @@ class BlocksIT {
                   assertThat(ExportIT.rows(site))
                       .extracting(row -> row.get("id"))
                       .doesNotHaveDuplicates()
-                      .hasSameSizeAs(rows));
+                      .hasSameSizeAs(site.resultsAndMarks(site.topics().results())));
     }
   }
 
@@ -94,6 +94,7 @@ class BlocksIT {
     return site.results(topic).stream().map(RawResultRecord::text).sorted().toList();
   }
 
+  /** Without the late marks that a stalled machine earns, which are no part of a result. */
   private static List<ConsumerRecord<byte[], byte[]>> records(Site site) {
     List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
     new PartitionTail(
@@ -101,6 +102,7 @@ class BlocksIT {
             new TopicPartition(site.topics().results(), 0),
             0)
         .read(IsolationLevel.READ_COMMITTED, record -> !all.add(record));
+    all.removeIf(record -> RecordKind.LATE.isOf(record.value()));
     all.sort(Comparator.comparingLong(ConsumerRecord::offset));
     return all;
   }
