@@ -131,6 +131,28 @@ class RegionsTest {
   }
 
   @Test
+  void aSumHasNoUpperBoundOverTimeThatOneRegionLeftOutByChangingLater() throws Exception {
+    us.spend(0, 1, "a", 10);
+    eu.spend(0, 2, "a", 1);
+    us.log.change(us.store, 1, RegionsTest::withWhere);
+    eu.log.change(eu.store, 2, RegionsTest::withWhere);
+    us.spend(1, 3, "a", 10);
+    eu.spend(2, 3, "a", 1);
+
+    for (Budgeted asked : List.of(us, eu)) {
+      asked.served.clock = () -> START + 3 * WINDOW;
+      JsonNode sum = ask(asked, EACH);
+      assertThat(sum.get("from").asLong()).isEqualTo(START + WINDOW);
+      assertThat(spend(sum)).isEqualTo("21 21 null");
+      assertThat(spend(ask(asked, ALL.replace("today", "10s")))).isEqualTo("11 11 11");
+    }
+  }
+
+  private static String withWhere(String file) {
+    return file.replaceFirst("FROM impressions", "FROM impressions WHERE cost_micros > 0");
+  }
+
+  @Test
   void aPeerThatIsBehindDeadOrFrozenLeavesNoUpperBoundAndNoBudgetSafe() throws Exception {
     us.spend(0, 1, "a", 10);
     eu.spend(0, 1, "a", 1);

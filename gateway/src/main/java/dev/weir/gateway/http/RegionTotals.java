@@ -41,6 +41,8 @@ record RegionTotals(
 
   private record Rows(Map<GroupKeyValues, GroupTotal> byGroup, GroupTotal withoutRows) {}
 
+  private record Start(long fromMs, boolean isClipped, boolean isClippedByChange) {}
+
   @Override
   public String meaning() {
     return RegionPart.meaningOf(rules.job(), rules.query()) + rules.names();
@@ -103,18 +105,25 @@ record RegionTotals(
     List<Rows> regions = new ArrayList<>(List.of(new Rows(new HashMap<>(), withoutRows)));
     own.rows().forEach(row -> regions.get(0).byGroup.put(row.group(), row));
     TotalsResponse all = own;
+    long changedMs = own.clippedByChange() ? own.range().fromMs() : 0;
     for (int nth = 0; nth < others.size(); nth++) {
-      all = plusHeading(all, others.get(nth));
-      Rows rows = new Rows(new HashMap<>(), read(others.get(nth)));
+      WireReader in = others.get(nth);
+      Start start = new Start(in.number(), in.flag(), in.flag());
+      changedMs = Math.max(changedMs, start.isClippedByChange ? start.fromMs : 0);
+      all = plusHeading(all, start, in);
+      Rows rows = new Rows(new HashMap<>(), read(in));
       for (int left = sizes.get(nth); left > 0; left--) {
-        GroupTotal row = read(others.get(nth));
+        GroupTotal row = read(in);
         rows.byGroup.put(row.group(), row);
       }
       regions.add(rows);
     }
     Set<GroupKeyValues> groups = new HashSet<>();
     regions.forEach(region -> groups.addAll(region.byGroup.keySet()));
-    List<GroupTotal> sums = groups.stream().map(group -> sumOf(group, regions, ofAll)).toList();
+    // A region that changed the query later than another has left out its events in between.
+    boolean lacksARegion = !ofAll.regions().isEmpty() || changedMs > all.range().fromMs();
+    List<GroupTotal> sums =
+        groups.stream().map(group -> sumOf(group, regions, lacksARegion)).toList();
     Ranking page = Ranking.of(rules, new Sum(sums, all.counts(), all.unused().counts()), order);
     return format.apply(
         new TotalsResponse(
@@ -132,24 +141,23 @@ record RegionTotals(
             page.leaders().next(latestMs)));
   }
 
-  private GroupTotal sumOf(GroupKeyValues group, List<Rows> regions, Staleness ofAll) {
+  private GroupTotal sumOf(GroupKeyValues group, List<Rows> regions, boolean lacksARegion) {
     List<GroupTotal> rows = new ArrayList<>();
     List<GroupTotal> absent = new ArrayList<>();
     for (Rows region : regions) {
       GroupTotal row = region.byGroup.get(group);
       (row == null ? absent : rows).add(row == null ? region.withoutRows : row);
     }
-    return RegionSums.of(rules, group, rows, absent, !ofAll.regions().isEmpty());
+    return RegionSums.of(rules, group, rows, absent, lacksARegion);
   }
 
-  private static TotalsResponse plusHeading(TotalsResponse sum, WireReader in) {
+  private static TotalsResponse plusHeading(TotalsResponse sum, Start start, WireReader in) {
     RequestedWindowRange range = sum.range();
-    long fromMs = in.number();
-    boolean isClipped = in.flag();
+    long fromMs = start.fromMs;
+    boolean isClipped = start.isClipped;
     if (fromMs > range.fromMs() ? !isClipped : fromMs < range.fromMs() && !range.clipped()) {
       throw Peer.mismatch("The regions had different windows at that start. Give another 'from'.");
     }
-    boolean isClippedByChange = in.flag();
     boolean hasUncertainCut = in.flag();
     var counts =
         new WindowCountsByCertainty(
@@ -166,7 +174,7 @@ record RegionTotals(
     return new TotalsResponse(
         sum.query(),
         new RequestedWindowRange(startMs, range.toMs(), isClipped || range.clipped()),
-        isClippedByChange || sum.clippedByChange(),
+        start.isClippedByChange || sum.clippedByChange(),
         hasUncertainCut || sum.uncertainCut(),
         sum.staleness(),
         counts.plus(sum.counts()),
