@@ -218,12 +218,25 @@ final class ExportCommand implements Runnable {
                       ? Map.of(TopicSpec.FLUSH, "1")
                       : Map.of(TopicSpec.FLUSH, "1", "cleanup.policy", "compact"));
       return KafkaFutures.await(admin.createTopics(List.of(topic)).topicId(into));
-    } catch (TopicExistsException | AuthorizationException mayExist) {
+    } catch (TopicExistsException exists) {
       return describe(admin, into).topicId();
+    } catch (AuthorizationException mayExist) {
+      return idOfAdministrators(admin);
     } catch (RetriableException e) {
       throw e;
     } catch (KafkaException e) {
       throw new SetupException("Cannot create " + into + ": " + e.getMessage(), e);
+    }
+  }
+
+  private Uuid idOfAdministrators(Admin admin) {
+    try {
+      return describe(admin, into).topicId();
+    } catch (UnknownTopicOrPartitionException e) {
+      throw new UnknownTopicOrPartitionException(
+          "This user may not create topic %s. Have it made%s."
+              .formatted(into, step == null ? "" : ", with cleanup.policy=compact"),
+          e);
     }
   }
 

@@ -132,6 +132,11 @@ class LockedDownKafkaIT {
                           .next()
                           .offset()
                       > 0);
+      ChildProcess export =
+          site.start(
+              "export", "--namespace", site.topics().namespace(), "--query=pacing", "--step=1h");
+      String lacking = "may not create topic %s.rows.".formatted(site.topics().namespace());
+      await().atMost(Site.PATIENCE).until(() -> export.output().contains(lacking));
       ChildProcess doctor = site.start("doctor", "--namespace", site.topics().namespace());
       doctor.awaitExit(Site.PATIENCE); // It may not read the brokers' settings.
       assertThat(doctor.output())
