@@ -68,6 +68,13 @@ public record InputDoubt(long fromMs, long toMs) {
     return new InputDoubt(Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs));
   }
 
+  /** The same as {@link #CAUSE}, unless it begins when the job came to this cluster. */
+  public String cause(long movedMs) {
+    return movedMs > 0 && fromMs == movedMs
+        ? "the job was moving here, so events may have gone to the cluster that it left"
+        : CAUSE;
+  }
+
   /** Tells an operator how to end it. The command comes last, so that it can be copied. */
   public String advice(String bootstrap, String namespace) {
     return ("If nothing was lost, or to count what is left, run this, with your --kafka-config if"

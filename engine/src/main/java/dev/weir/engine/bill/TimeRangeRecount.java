@@ -499,7 +499,10 @@ public final class TimeRangeRecount {
     throw new Refusal(
         UnrecountableReason.IN_DOUBT,
         "The time %s cannot be recounted while it is in doubt: %s. %s"
-            .formatted(doubt, InputDoubt.CAUSE, doubt.advice(kafka.bootstrap(), job.namespace())));
+            .formatted(
+                doubt,
+                doubt.cause(history.movedMs()),
+                doubt.advice(kafka.bootstrap(), job.namespace())));
   }
 
   /** Does nothing if there are no such windows. They come oldest first. */

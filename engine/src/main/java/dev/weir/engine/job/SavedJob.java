@@ -18,11 +18,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * What a job needs on another cluster besides its rollups. Ledgers, decisions, cuts and the input's
- * ends stay behind, since they are offsets.
+ * What a job needs on another cluster besides its rollups. Ledgers, decisions, earlier cuts and the
+ * input's ends stay behind, since they are offsets.
  *
  * @param untilMs the rollups have the windows that had closed by this time, which ends a pane
- * @param notes the records of schemas, of windows that lack stragglers, and of written alerts
+ * @param notes the records of schemas, of windows that lack stragglers, of written alerts, and of
+ *     the cuts at that time
  */
 public record SavedJob(
     String namespace,

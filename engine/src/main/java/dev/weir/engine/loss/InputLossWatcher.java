@@ -252,7 +252,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
     LOG.error(
         "The time {} is in doubt: {}. {}",
         doubt,
-        InputDoubt.CAUSE,
+        doubt.cause(context.history().get().movedMs()),
         doubt.advice(context.kafka().bootstrap(), context.topics().namespace()));
   }
 

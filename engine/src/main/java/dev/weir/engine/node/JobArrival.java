@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.loss.InputLoss;
+import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.TransactionalId;
 import dev.weir.engine.failover.WriterTimeouts;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -54,6 +56,27 @@ public final class JobArrival {
     this.saved = saved;
     topics = new TopicNames(saved.namespace());
     ofVersions = new TopicPartition(topics.job(), 0);
+  }
+
+  /** Adds where each input that producers stamp was cut, for a load that finds the same topic. */
+  public static SavedJob withLastCuts(KafkaSettings kafka, SavedJob saved) {
+    var topics = new TopicNames(saved.namespace());
+    List<SavedJob.Note> notes = new ArrayList<>(saved.notes());
+    try (TopicReader reader = new TopicReader(kafka)) {
+      for (String topic : cutsTopicsOf(topics, JobHistory.of(saved.versions()))) {
+        CutAtMove.read(reader, topic, saved.untilMs())
+            .ifPresent(cut -> notes.add(new SavedJob.Note(topic, 0, null, cut, null)));
+      }
+    }
+    return new SavedJob(
+        saved.namespace(), saved.untilMs(), saved.versions(), saved.accepted(), notes);
+  }
+
+  /** By source. */
+  private static List<String> cutsTopicsOf(TopicNames topics, JobHistory history) {
+    return IntStream.range(0, history.inputTopics().size())
+        .mapToObj(source -> topics.ofSource(source).cuts())
+        .toList();
   }
 
   /** Whether a load has begun in a namespace, finished or not. */
@@ -107,7 +130,7 @@ public final class JobArrival {
           .map(producer::send)
           .toList()
           .forEach(sent -> await(sent));
-      commit(writer, history);
+      commit(writer, history, firstCuts(history, inputs));
     }
     return true;
   }
@@ -176,11 +199,15 @@ public final class JobArrival {
 
   /** A mirror's copies of these have another cluster's offsets. Or a job has lost its job topic. */
   private void requireUnused(Job job) {
+    boolean isRepeated = hasBegun(kafka, topics); // That load's cuts may not have been committed.
     List<String> used = new ArrayList<>(topics.ofComposers());
     used.addAll(List.of(topics.results(), topics.recounts(), topics.corrections()));
     used.addAll(List.of(topics.ledger(), topics.recountLedger(), topics.decisions()));
     for (int source = 0; source < job.sources().count(); source++) {
-      used.addAll(List.of(topics.ofSource(source).inputEnds(), topics.ofSource(source).cuts()));
+      used.add(topics.ofSource(source).inputEnds());
+      if (!isRepeated) {
+        used.add(topics.ofSource(source).cuts());
+      }
     }
     try (TopicReader reader = OwnRecords.reader(kafka)) {
       used.removeIf(
@@ -211,13 +238,36 @@ public final class JobArrival {
         .map(topic -> new ProducerRecord<>(topic, TopicNames.INPUT_LOSSES, key, loss.toBytes()));
   }
 
-  private void commit(FencedWriter writer, JobHistory history) {
+  /** Those that are known, since the input is the one that was saved or is still empty. */
+  private List<SavedJob.Note> firstCuts(JobHistory history, List<InputTopicFacts> inputs) {
+    List<SavedJob.Note> cuts = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      for (int source = 0; source < inputs.size(); source++) {
+        InputTopicFacts input = inputs.get(source);
+        String id = input.description().topicId().toString();
+        String topic = cutsTopicsOf(topics, history).get(source);
+        notesIn(topic, true)
+            .map(ProducerRecord::value)
+            .filter(cut -> CutAtMove.isOf(cut, id))
+            .findAny()
+            .or(() -> CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs()))
+            .filter(any -> input.byArrival())
+            .ifPresent(cut -> cuts.add(new SavedJob.Note(topic, 0, null, cut, null)));
+      }
+    }
+    return cuts;
+  }
+
+  private void commit(FencedWriter writer, JobHistory history, List<SavedJob.Note> cuts) {
+    List<String> ofCuts = cutsTopicsOf(topics, JobHistory.of(saved.versions()));
     Job job = history.outline(history.latest());
     writer.begin();
     var sent = history.versions().stream().map(its -> writer.send(its.toRecord(job))).toList();
-    Stream.concat(
+    Stream.of(
             saved.accepted().stream().map(each -> each.toRecord(topics)),
-            notesIn(topics.inputEnds(), false))
+            notesIn(topics.inputEnds(), false).filter(note -> !ofCuts.contains(note.topic())),
+            cuts.stream().map(SavedJob.Note::toRecord))
+        .flatMap(records -> records)
         .forEach(record -> writer.send(record, (any, failure) -> {}));
     writer.flush();
     try {

@@ -158,6 +158,8 @@ final class DuplicateFinder {
       nextMs = NOTHING; // Should this be cut short, it begins again.
       last = null;
       wholeFromMs = found.obstacle().isPresent() ? found.toMs() : follows ? wholeFromMs : fromMs;
+      // Earlier ids stayed on another cluster. Windows by arrival meet no obstacle that says so.
+      wholeFromMs = Math.max(wholeFromMs, history().movedMs());
       if (found.obstacle().isEmpty()) {
         compare(ids, found);
       }

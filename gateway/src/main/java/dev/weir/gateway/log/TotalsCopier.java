@@ -56,7 +56,7 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
       if (now.at(whole.untilMs() - 1).shards() > store.shards()) {
         throw new SetupException("The job has just gained shards. Run this again.");
       }
-      SavedJob job = SavedJob.read(kafka, now, whole.untilMs());
+      SavedJob job = JobArrival.withLastCuts(kafka, SavedJob.read(kafka, now, whole.untilMs()));
       folder.finish(new TotalsFolder.Contents(job, periods), file);
       return new Saved(job, whole.tallies());
     }

@@ -29,11 +29,14 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job is saved on one cluster and goes on at another, judged by what the producers sent. */
 class MovedJobIT {
@@ -51,6 +54,21 @@ class MovedJobIT {
       tables:
         limits: {topic: %s, columns: {c: {type: text}, most: {type: integer}, starts: {type: timestamp, optional: true}}}
       budgets: {all: {query: q, measure: spend, table: limits, by: c, limit: most, since: starts, notify_at: [100%%]}}
+      """;
+
+  private static final String WITH_IDS =
+      """
+      topic: impressions
+      max_silence: off
+      fields: {id: {type: text}, c: {type: text}, cost: {type: integer, min: 0, max: 1000}}
+      queries:
+        q:
+          deadline: 2s
+          sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
+        once:
+          deadline: 2s
+          unique: {field: id, within: 10m}
+          sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
       """;
 
   private record Event(long stampMs, String campaign, long cost) {}
@@ -92,7 +110,7 @@ class MovedJobIT {
 
       send(moved); // In the gap.
       int port = FreePorts.free();
-      moved.startNodeOn(port);
+      ChildProcess newNode = moved.startNodeOn(port);
       moved.awaitWindows(windows -> !windows.isEmpty());
       long endMs = (send(moved) / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
       moved.awaitBacklogAndWindowsPast(endMs);
@@ -103,6 +121,7 @@ class MovedJobIT {
           .atMost(Site.PATIENCE)
           .until(() -> get(port, "/api/budgets/all").toString().contains("uncounted_input"));
       assertThat(refusal(moved, "bill", range(moved, firstMs, endMs))).contains("in doubt");
+      assertThat(newNode.output()).doesNotContain("Kafka restarted");
 
       moved.run("accept", "--from", firstMs, "--to", System.currentTimeMillis());
       await()
@@ -115,6 +134,67 @@ class MovedJobIT {
       put(moved, limits, "c1", "{\"most\":1}");
       await().atMost(Site.PATIENCE).until(() -> alerts(moved).contains("c1"));
       assertThat(alerts(moved)).containsExactly("c1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMoveGoesByNoProducersStampAndBillsNoRetryTwice(boolean keepsItsInput) throws Exception {
+    Path copy = folder.resolve("copy");
+    try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
+        Site old = new Site(folder, "20s", WITH_IDS, other.settings());
+        Site moved =
+            old.on(
+                keepsItsInput ? other.settings() : SharedKafka.get().settings(),
+                Files.createDirectory(folder.resolve("new")))) {
+      old.createInput(1, "CreateTime");
+      ChildProcess oldNode = old.startNode();
+      old.awaitWindows(windows -> !windows.isEmpty());
+      sendStamped(old, "ahead", 600_000);
+      long firstMs =
+          JobHistory.read(old.kafka(), old.topics()).orElseThrow().first().firstWindowMs();
+      awaitBill(old, firstMs, Map.of("cahead", 7L));
+      old.run("totals save", "--to", copy);
+      oldNode.kill();
+      if (keepsItsInput) {
+        await().atMost(Site.PATIENCE).untilAsserted(() -> old.run("remove", "--yes"));
+      } else {
+        moved.createInput(1, "CreateTime");
+      }
+      Site.succeed(moved.start("totals load", "--from", copy));
+
+      sendStamped(moved, "behind", -600_000);
+      moved.startNode();
+      moved.awaitWindows(windows -> !windows.isEmpty());
+      await().atMost(Site.PATIENCE).until(() -> moved.run("accept").contains("Accepted"));
+      long fromMs = System.currentTimeMillis() / Site.WINDOW_MS * Site.WINDOW_MS;
+      sendStamped(moved, "ahead", 0);
+
+      long endMs = awaitBill(moved, firstMs, Map.of("cahead", 14L, "cbehind", 7L));
+      assertThat(refusal(moved, "recount --query once", range(moved, fromMs, endMs)))
+          .contains("drops copies of earlier events");
+    }
+  }
+
+  /** Gives the bill's end. A slow node may leave the cut at any one end uncertain. */
+  private static long awaitBill(Site site, long fromMs, Map<String, Long> wanted) {
+    var endMs = new AtomicLong();
+    await()
+        .atMost(Site.PATIENCE)
+        .untilAsserted(
+            () -> {
+              endMs.set((System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS);
+              site.awaitBacklogAndWindowsPast(endMs.get());
+              assertThat(bill(site, fromMs, endMs.get())).isEqualTo(wanted);
+            });
+    return endMs.get();
+  }
+
+  private static void sendStamped(Site site, String id, long skewMs) throws Exception {
+    byte[] json = "{\"id\":\"%s\",\"c\":\"c%s\",\"cost\":7}".formatted(id, id).getBytes(UTF_8);
+    try (var producer = site.kafka().patient().producer(Map.of())) {
+      long stampMs = System.currentTimeMillis() + skewMs;
+      producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, json)).get();
     }
   }
 

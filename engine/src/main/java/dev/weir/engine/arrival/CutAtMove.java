@@ -1,0 +1,81 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.arrival.AcceptedCuts;
+import dev.weir.core.arrival.PartitionCuts;
+import dev.weir.core.arrival.WindowBoundaryCut;
+import dev.weir.core.scan.EventBatch;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * The cut at which a job's saved totals end, as a record of the cuts topic. Without one, a loaded
+ * job finds its first cut by producers' timestamps, and so may drop events or count them again.
+ */
+public final class CutAtMove {
+  private static final String WRITER = "weir totals";
+
+  private CutAtMove() {}
+
+  /** The one that won at a boundary. Empty if the topic has none. */
+  public static Optional<byte[]> read(TopicReader reader, String cutsTopic, long boundaryMs) {
+    var found = new AtomicReference<>(AcceptedCuts.empty(0));
+    RecordSink sink =
+        RecordSink.of(
+            record ->
+                CutJson.parse(record.value())
+                    .ifPresent(cut -> found.set(plusUpTo(found.get(), cut, boundaryMs))));
+    reader.readAll(cutsTopic, sink.mending());
+    AcceptedCuts cuts = found.get();
+    List<PartitionCuts> all = cuts.partitions();
+    if (all.isEmpty() || all.stream().anyMatch(its -> its.offsetAt(boundaryMs).isEmpty())) {
+      return Optional.empty();
+    }
+    List<WindowBoundaryCut.End> ends =
+        IntStream.range(0, all.size()).mapToObj(p -> endOf(p, all.get(p), boundaryMs)).toList();
+    return Optional.of(write(boundaryMs, !cuts.wasReadAt(boundaryMs), cuts.topicId(), ends));
+  }
+
+  private static AcceptedCuts plusUpTo(AcceptedCuts cuts, WindowBoundaryCut cut, long boundaryMs) {
+    List<WindowBoundaryCut.End> ends =
+        cut.ends().stream().filter(end -> !cuts.of(end.partition()).reaches(boundaryMs)).toList();
+    return ends.isEmpty() ? cuts : cuts.plus(cut.withEnds(ends));
+  }
+
+  private static WindowBoundaryCut.End endOf(int partition, PartitionCuts cuts, long boundaryMs) {
+    long offset = cuts.offsetAt(boundaryMs).orElseThrow();
+    return new WindowBoundaryCut.End(
+        partition, offset, cuts.lastLeaderEpoch(), false, cuts.doubtAt(boundaryMs));
+  }
+
+  /** Whether a cut's offsets are those of the input topic that has an id. */
+  public static boolean isOf(byte[] cut, String topicId) {
+    return CutJson.parse(cut).filter(its -> its.topicId().equals(topicId)).isPresent();
+  }
+
+  /** The one of a topic that has had no record yet. Empty for any other. */
+  public static Optional<byte[]> ifUnused(
+      TopicReader reader, String topic, String topicId, long boundaryMs) {
+    Map<TopicPartition, Long> logEnds = reader.ends(reader.partitionsOf(topic));
+    if (logEnds.isEmpty() || logEnds.values().stream().anyMatch(end -> end > 0)) {
+      return Optional.empty();
+    }
+    List<WindowBoundaryCut.End> ends =
+        IntStream.range(0, logEnds.size())
+            .mapToObj(p -> new WindowBoundaryCut.End(p, 0, EventBatch.UNKNOWN_EPOCH, false))
+            .toList();
+    return Optional.of(write(boundaryMs, false, topicId, ends));
+  }
+
+  private static byte[] write(
+      long atMs, boolean byTimestamps, String topicId, List<WindowBoundaryCut.End> ends) {
+    return CutJson.write(
+        new WindowBoundaryCut(
+            atMs - 1, atMs, atMs, byTimestamps, WRITER, topicId, ends.size(), ends));
+  }
+}
