@@ -49,7 +49,7 @@ The machine had over ten times as many runnable threads as cores, so these are u
 - The first composer did not publish the windows in event time that were open at the move, so they were missing and not only open. A new query owes no such windows, but a moved one does.
 - A budget's rate reads the last minute, which just after a move needed single windows from before it. That was found by reading, and the rate now begins at the move.
 - A save of a stopped job lacked the last window of a query with `unique`, which is published after the others. The save warns of that, and the manual now stops the nodes after it.
-- With a new input that producers stamp, 5 rows in 45 differed from a truth by those stamps. Windows by arrival do not follow them, so that truth was the wrong one, and that case has no exact check.
+- With a new input that producers stamp, 5 rows in 45 differed from a truth by those stamps. Windows by arrival do not follow them, so that truth was the wrong one, and that case had no exact check. [Later trials](../runs/trying-moves-steps-and-regions.md) found two wrong answers there.
 
 ## Next
 
