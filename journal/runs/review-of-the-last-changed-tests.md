@@ -1,10 +1,13 @@
 # A second reading of the tests that changed after `23395602e`
 
-The reader had made none of the changes, and read each one that removed or altered a line of an existing test, and the simulator's own changes, up to `a4052a290`.
-Nothing in `lab/promises` changed. **No fault test's limit, timing, workload or seed was loosened to make it pass.** Two changes lost some coverage, and four were not in commits of their own.
+The reader had made none of the changes, and read each one that removed or altered a line of an existing test, and the simulator's own changes, up to `bbc948d48`.
+Nothing in `lab/promises` changed. **No fault test's limit, workload or seed was loosened to make it pass.** Three changes to real-process tests add a wait or allow a late mark, after failures on a slow host.
+Two others lost some coverage, and four were not in commits of their own.
 
 | Commit | Test | Alone | Verdict |
 |---|---|---|---|
+| `3a3de32a9` | `BlocksIT` | Yes | It now tolerates a late mark, so it no longer fails by accident on a result that takes over 30 s. Its checks of blocks and exported rows are as strict |
+| `9996077c0` | Five tests of replay | Yes | The same assertions, after a wait for open transactions. The wait also hides that a stopping node leaves one open, which [is recorded](a-suite-on-a-stalling-host.md#next) and has no test |
 | `b091d5cfb` | `GatewayIT` | Yes | As strict. It waits only for equal counts of recounts, and the first such pair must be identical |
 | `80170900a` | `UniqueIT` | Yes | Rightly asks for doubt where it expected to fail at an exact bill. The events are the same, and a second test demands exactness where that is possible |
 | `dc0358084` | `LongTailReadingTest` | Yes, with no reason beyond its subject | Three seeds of random theft became one fixed pattern, which takes more CPU for less time and adds a limit on delay. The old test, put back for one run, passes with all three seeds |
