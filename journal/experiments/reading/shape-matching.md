@@ -76,7 +76,7 @@ In a scan of hashed keys LZ4 is half, and the peek a sixth.
 
 ## Whole nodes on a quiet machine
 
-[The benchmarks](../../../docs/internals/benchmarks.md#kinds-of-input) have the method, and a later table. These were the ratios to `a85f4f5d`, on AMD cores with AVX2, beside those of the build before.
+[The benchmarks](../../runs/benchmarks-of-0-3-0.md#kinds-of-input) have the method, and a later table. These were the ratios to `a85f4f5d`, on AMD cores with AVX2, beside those of the build before.
 
 | | Before | Now | Aim | ns an event |
 |---|--:|--:|--:|--:|
