@@ -1,6 +1,6 @@
 # What must stop growing before a thousand nodes are run?
 
-Status: current. **A thousand nodes have not been run.**
+Status: current. It was not enough: [three runs of a thousand nodes](../runs/a-thousand-nodes.md) collapsed under load.
 
 ## The problem
 
