@@ -2,6 +2,8 @@
 
 `scripts/journal-index` writes this page.
 
+- [Open bugs, by id](open.md)
+
 ## Bills
 
 - [`weir accept` failed once a source's topic was deleted (OPERATOR-10)](bills/accept-deleted-source.md)
@@ -163,6 +165,7 @@
 - [A gateway went on serving a job that had been removed (J-68)](gateway/gateway-outlives-job.md)
 - [A token's grants were compared as spelt (GATEWAY-40)](gateway/grants-as-spelt.md)
 - [A misread row that no event joined took the bounds from right totals (STORED-6)](gateway/harmless-misread-row.md)
+- [A gateway ran out of memory after inexact windows (GATEWAY-44)](gateway/heap-after-inexact-windows.md)
 - [A gateway compared each held result with every other (J-42)](gateway/held-results-in-pairs.md)
 - [In event time, totals overlooked invalid events beside a range](gateway/invalid-beside-a-window.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](gateway/large-group-id.md)
@@ -292,6 +295,7 @@
 - [`--exact` gave windows up](publishing/exact-gives-up.md)
 - [The gateway judged transactions by a weaker rule than Kafka's](publishing/gateway-transaction-rule.md)
 - [Another program's lines passed for Weir's records (OPERATOR-20)](publishing/invoices-passed-for-claims.md)
+- [A large late result never crossed a slow link](publishing/large-batch-on-slow-link.md)
 - [A publisher that died just after a version's last commit hid the next version's results](publishing/last-receipt-left-open.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](publishing/last-windows-wait.md)
 - [A ledger that is lost, or behind](publishing/ledger-behind.md)

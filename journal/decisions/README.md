@@ -4,6 +4,8 @@
 
 ## Current
 
+- [A large merger's heap is grown and touched between closes](a-mergers-heap.md)
+- [What belongs in the manual, the demo and a release?](a-short-manual.md)
 - [What must stop growing before a thousand nodes are run?](a-thousand-nodes.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [The example bot tests a silence with a few bids](bot-tests-a-silence.md)
@@ -12,15 +14,18 @@
 - [Changing a running job, and upgrading it](changing-a-job.md)
 - [The clock ends reading](clock-ends-reading.md)
 - [Composing windows of panes](composing.md)
+- [What uncertain cuts cost a query with `unique`](copies-in-doubt.md)
 - [What mends an exact answer that turns out to be short?](corrections.md)
 - [How is a table's change dated when it is copied late?](dating-a-tables-changes.md)
 - [The default number of shards follows the groups](default-shards.md)
 - [Who deletes old results?](deleting-what-is-saved.md)
 - [The engine's shape](engine.md)
 - [Do the bounds hold?](estimator.md)
+- [How totals by step reach a warehouse](export-by-step.md)
 - [A fetch client of Weir's own](fetch-client.md)
 - [A lookup table that follows a compacted topic](followed-tables.md)
 - [A year of totals, and a gateway's tables on disk](gateway-store.md)
+- [A gateway sorts on all its cores, and leaves inexact windows unmerged](gateways-in-a-burst.md)
 - [How does work that its owner will not read get read?](help-by-gaps.md)
 - [The JSON matcher checks several values with one vector](json-matcher.md)
 - [How is metadata proved on a cluster of many brokers?](jury-of-brokers.md)
@@ -35,6 +40,7 @@
 - [The new main path: a table of rows, sorted runs, and slices](main-path.md)
 - [Mergers: a fencing standby, not Kafka Streams](merger.md)
 - [Merging runs: packed blocks, rows in order of arrival, and bounds by columns](merging-runs.md)
+- [A moved job is the same job with one more version](moving-a-job.md)
 - [Names that a newcomer can guess](names.md)
 - [Can one bound, with a proof, replace the allowances for skipped input?](one-bound.md)
 - [One fenced writer, and one ledger](one-fenced-writer.md)
@@ -42,12 +48,16 @@
 - [One job format runs](one-format-runs.md)
 - [One loop turns batches into columns, and one class judges records](one-loop-over-columns.md)
 - [Merging one partial for each reader](one-partial-per-reader.md)
+- [Why did two faults leave input unread, and can `--exact` mend as other nodes do?](one-way-to-mend.md)
+- [What became of the open bugs that had no test](open-bugs-without-a-test.md)
 - [When is a notice of stragglers done with?](owed-corrections.md)
 - [Paging through long answers](paging.md)
 - [Exact reading goes through blocks of columns into one table of rows](readers-table.md)
 - [How does a job know its own topics?](recording-own-topics.md)
 - [Recounts](recounts.md)
+- [Regions are added by the gateway that is asked, from whole parts](regions.md)
 - [Totals by replicate sums](replicate-sums.md)
+- [A tail's rows come in the order of their counts](rows-in-order-of-counts.md)
 - [From a result's columns straight to a few batches](rows-to-batches.md)
 - [A reader samples events only while that is seen to save time](sampling-on-trial.md)
 - [A record with several events is cut into values that the one decoder reads](several-events-in-a-record.md)
@@ -56,6 +66,7 @@
 - [A simulator](simulator.md)
 - [A long window stays on time when its merger is cold, or dies](taking-over-a-long-window.md)
 - [Removing the tap](tap-removed.md)
+- [What should the slowest of forty readers cost a window?](the-slowest-reader.md)
 - [What may be trusted of Kafka?](trusting-kafka.md)
 - [A suite for twelve minutes: less CPU for each test, and admission by CPU](twelve-minute-suite.md)
 - [How a query counts each event once](unique.md)

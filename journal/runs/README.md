@@ -3,13 +3,17 @@
 `scripts/journal-index` writes this page.
 
 - [The runs on 904 machines](904-machines.md)
+- [A run of the suite on a host that stalled](a-suite-on-a-stalling-host.md)
+- [A thousand nodes](a-thousand-nodes.md)
 - [An audit of the promises](audit.md)
 - [The baseline](baseline.md)
+- [The black-box cases of earlier bugs, on the rebuilt path](bug-cases-on-the-new-path.md)
 - [What the fixes since 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [Earlier benchmark runs](earlier-benchmarks.md)
 - [What each fault cost](fault-costs.md)
 - [The first whole runs of the suite on format 6](first-runs-of-format-6.md)
 - [The first runs of the rebuilt reader, merger and close](first-runs-of-the-new-path.md)
+- [The large load at full size, once small skips are gone](full-size-after-the-tail.md)
 - [The large load at full size, on the rebuilt path](full-size-on-the-new-path.md)
 - [Kestrel's whole burst](full-size.md)
 - [Several sources and followed tables, attacked](inputs-attacked.md)
@@ -26,7 +30,9 @@
 - [A review of the tests that changed with the work on faults at peak](review-of-tests-for-faults-at-peak.md)
 - [A review of the tests that changed after `cf026fb1`](review-of-tests-for-format-6.md)
 - [A review of the tests that changed with the new main path](review-of-tests-for-the-new-path.md)
+- [A second reading of the tests that changed after `23395602e`](review-of-the-last-changed-tests.md)
 - [Scaling out on separate machines](scale.md)
+- [What was seen in single runs, and has no test](seen-in-trials.md)
 - [Three soaks with ids that never come back](soak.md)
 - [A user's trial of `weir query`, `weir remove` and the dashboard](trial-of-query-and-remove.md)
 - [A trial of sketches, the reader by columns, compacted tables and zones](trial-of-sketches-and-reader.md)
@@ -35,6 +41,7 @@
 - [Trying to break `unique`, `priority: low` and `each`](trying-copies-and-lists.md)
 - [Trying to break deletion, ownership of topics, corrections and the brokers' vote](trying-deletion-ownership-and-corrections.md)
 - [Trying to break the count of late events](trying-late-events.md)
+- [Trying to break moves, totals by step, copies in doubt and regions](trying-moves-steps-and-regions.md)
 - [Trying to break the reading of other programs' input](trying-other-programs-input.md)
 - [Trying to break overloaded mergers, mixed builds and the refusal of topics](trying-overload-and-mixed-builds.md)
 - [Trying to break the rules on doubt, cuts and unused events](trying-the-three-rules.md)
