@@ -10,10 +10,10 @@ The measurement changed: three client machines share the shards, and judges stay
 
 | Run | Build | Processor | Cores that hosts took from a job's broker, of 8: median / most | The burst that was sent | Core-hours |
 |---|---|---|---|---|--:|
-| 7 | `065e8c42` | EPYC with AVX-512 | 0.1 / 0.5 to 2.6 | 34 to 40M/s | 149 |
+| 7 | `065e8c42` | EPYC with AVX-512 | 0.1 / 0.5 to 2.6 | 33 to 40M/s | 149 |
 | 8 | `fb97f1be` | An older EPYC | 0.0 / 3 | Not judged | 78 |
 | 9 | `a4052a29` | EPYC with AVX-512 | 0.1 to 0.9 / 2 to 4.6 | 30 to 34M/s | 213 |
-| 10 | `a4052a29` | The same | 0.3 to 1.4 / 2 to 4 | 31M/s | RUN10 |
+| 10 | `a4052a29` | The same | 0.3 to 1.4 / 2 to 4 | 31M/s | 242, with the next two |
 
 ## Where the time goes
 
@@ -74,7 +74,12 @@ A first attempt was stopped after one burst, which took 4 to 26 s and missed inp
 The job started under load by mistake, 20 s before its first burst, which took up to 30 s. In the second, blocks were parsed after 2.7 to 5.0 s. One window skipped under 0.1%, and one lacked 0.5% of its input.
 Writing took 0.1 to 0.3 s, and parsing 0.1 to 0.3 s more. The rest was the wait for partials, some of which took over 30 s to be acknowledged.
 
-RUN11
+The same machines then ran [a thousand nodes](a-thousand-nodes.md). A run with three replicas of the input followed, and was lost to a job file that named the wrong topic.
+It did show that 54 brokers took only 2.6M events/s from pumps that wait for each acknowledgement.
+
+## 11. Three replicas, on a small cluster
+
+R3TEXT
 
 ## What to do next
 
