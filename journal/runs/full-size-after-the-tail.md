@@ -79,7 +79,14 @@ It did show that 54 brokers took only 2.6M events/s from pumps that wait for eac
 
 ## 11. Three replicas, on a small cluster
 
-R3TEXT
+**Question.** What does a broker's death cost when the input has three replicas? Nine brokers of the older kind had 180 partitions and the job's topics, for four readers and three mergers of four cores. The burst was 0.75M events/s, which was all that the pumps could send. It took 9 core-hours.
+
+A broker was killed 0.24 s before a close. That window was parsed after 3.6 s, and was exact, though the pumps could not vouch for the batches then in flight. The next two took 1.4 and 1.9 s.
+**The two after those took 4.3 and 2.5 s, which was not traced,** so the target of one late window is missed. No merger logged missing input. No window after the death's was judged, since the run ended first.
+
+## What was spent
+
+The runs here and of a thousand nodes took 780 core-hours, so **the round's total is 1,572 of 1,800.** Benchmarks on the quiet machine took about 90 of 400.
 
 ## What to do next
 
