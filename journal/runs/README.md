@@ -7,6 +7,7 @@
 - [A thousand nodes](a-thousand-nodes.md)
 - [An audit of the promises](audit.md)
 - [The baseline](baseline.md)
+- [The benchmarks of 0.3.0](benchmarks-of-0-3-0.md)
 - [The black-box cases of earlier bugs, on the rebuilt path](bug-cases-on-the-new-path.md)
 - [What the fixes since 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [Earlier benchmark runs](earlier-benchmarks.md)
