@@ -5,11 +5,11 @@ import os
 import re
 import traceback
 
-from . import judge_doubts, judge_gateway, judge_results, judge_sketches, judge_time, owners
+from . import judge_budgets, judge_doubts, judge_gateway, judge_results, judge_sketches, judge_time, owners
 from .record import Record, Window, load
 from .verdicts import Verdicts
 
-JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_sketches.ALL, *judge_time.ALL, *judge_gateway.ALL, *owners.ALL)
+JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_sketches.ALL, *judge_time.ALL, *judge_gateway.ALL, *judge_budgets.ALL, *owners.ALL)
 MANY_GROUPS = 40_000
 
 
@@ -43,6 +43,9 @@ def judge(record):
     wrong = [f'P{promise}' for promise in (7, 8, 9, 10, 11, 15, 16, 17, 21, 24, 38, 40, 42, 45) if verdicts.objections.get(promise)]
     if record.story.get('loans'):
         verdicts.check(65, not wrong, f'{wrong} broke')
+    for window in record.results.values():
+        if window.query.is_put_off:
+            verdicts.check(191 if window.query.unique else 200, window.is_exact and not wrong, f'{window.label} says {sorted(window.reasons)}, and {wrong} broke')
     for window in large_windows(record):
         verdicts.check(159, not wrong and 'too_many_groups' not in window.reasons, f'{window.label} says {sorted(window.reasons)}, and {wrong} broke')
     judge_under_others(record, verdicts)
@@ -51,6 +54,16 @@ def judge(record):
 
 def large_windows(record: Record) -> list[Window]:
     return [window for window in record.results.values() if len(judge_results.true_groups(record, window)) >= MANY_GROUPS]
+
+
+def writes_cut_short(record: Record) -> int:
+    """The aborted transactions of shard 0 that had a thousand records, but far fewer than the next committed result."""
+    sizes: collections.Counter[int] = collections.Counter()
+    for first, last, marker, _ in record.commits[0]:
+        sizes[marker] += last - first + 1
+    committed = sorted({window.shards[0].marker for window in record.results.values()})
+    return sum(1000 < size < 0.9 * sizes[next((later for later in committed if later > marker), marker)]
+               for marker, size in sizes.items() if marker not in committed)
 
 
 def overload(record: Record) -> int:
@@ -103,6 +116,11 @@ def evidence(record):
         'moves': len({owner for each in record.claimed_owners.values() for owner in each}) - len({g for _, g in record.claimed_owners}),
         'changes': len(record.versions) - 1,
         'stalled commits': sum('commit' in f['kind'] or 'marker' in f['kind'] for f in record.faults),
+        'writes cut short': writes_cut_short(record),
+        'late marks': len(record.late_marks),
+        'copies': sum(cell.events for cell in record.truth.arrived(0, record.horizon) if cell.copy),
+        'alerts': len(record.alerts),
+        'rows by step': len(record.stepped),
         'answers': sum(ask['status'] == 200 for ask in record.asks),
         'resumes': sum(entry['status'] == 200 for entry in resumed),
         'resumes refused': sum(entry['status'] == 410 for entry in resumed),
