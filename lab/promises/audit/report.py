@@ -117,6 +117,7 @@ def evidence(record):
         'changes': len(record.versions) - 1,
         'stalled commits': sum('commit' in f['kind'] or 'marker' in f['kind'] for f in record.faults),
         'writes cut short': writes_cut_short(record),
+        'kills before a receipt': sum(fault['kind'].startswith('kill at the marker') for fault in record.faults),
         'late marks': len(record.late_marks),
         'copies': sum(cell.events for cell in record.truth.arrived(0, record.horizon) if cell.copy),
         'alerts': len(record.alerts),
