@@ -118,6 +118,7 @@ def evidence(record):
         'stalled commits': sum('commit' in f['kind'] or 'marker' in f['kind'] for f in record.faults),
         'writes cut short': writes_cut_short(record),
         'kills before a receipt': sum(fault['kind'].startswith('kill at the marker') for fault in record.faults),
+        'aborted receipts that Kafka showed': record.receipts_seen,
         'late marks': len(record.late_marks),
         'copies': sum(cell.events for cell in record.truth.arrived(0, record.horizon) if cell.copy),
         'alerts': len(record.alerts),
