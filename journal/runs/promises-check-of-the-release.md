@@ -20,7 +20,7 @@ In the worst scenario 99.46% of all bounds held. Rates were not pooled. Of 89 pr
 | P18, P161 | `arrival`, `lost-ledger`, `power`, `power-change`, `power-commits`, `restarts`, `table-split` | 11 of 7,543 checks found a punctual result that was marked late | A [limit](../../docs/concepts/limits.md#delay) on full cores, as before |
 | P28 | `slow` | Two of 13 windows were late, and marked, at 700 kbit/s with 3 s of queueing. They came 2.1 and 9.7 s after their close | Open since before `cf026fb1` (AUDIT-10). It is no single sighting: most runs that could judge it have had it |
 | P13, P38, P40, P41, P48, P59, P90, P100, P110 | `table-split` | One campaign had no owner in one window, 43 s after the last fault. It was flagged `invalid_input`, and its bill needed `--accept` | Probably starved cores, and the [limit](../../docs/concepts/limits.md#lookup-tables) on changes that nothing can date. Nodes were two minutes behind, and the row changed twice in 3 s just before, on a topic that producers stamp |
-| P1 | `arrival` | A `HOP` query had no exact result in the two minutes after the faults | Starved cores. Both were 99% busy or more throughout, and readers sampled at 300 events a second. Recounts were exact |
+| P1 | `arrival`, `power-change` | Three composed queries had no exact result in the two minutes after the faults | Starved cores: each had two, and every window was late. In `arrival` they were full throughout, and readers sampled at 300 events a second. Recounts were exact |
 | P41 | `split-arrival` | One of three recounts that were asked for during a split was refused: "cannot be read on from offset -1" | Not traced. It printed nothing, and the cores were full. A recount that covered the same time was exact afterwards |
 
 ## Found beside the verdicts
