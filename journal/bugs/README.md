@@ -236,6 +236,7 @@
 
 ## Kafka
 
+- [A broker that has caught up can show aborted transactions (ABORT-1)](kafka/aborted-on-a-follower.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](kafka/absent-on-a-deposed-leader.md)
 - [Admin lookups believed one broker](kafka/admin-believes-one-broker.md)
 - [SAMPLING-7: a batch of a few groups was remembered as one group's share](kafka/batch-of-a-few-groups.md)

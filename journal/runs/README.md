@@ -24,6 +24,7 @@
 - [The Yahoo job and an access log, measured](other-jobs-measured.md)
 - [The check of promises at `0566e733`, with all 41 scenarios](promises-check-of-all-scenarios.md)
 - [The check of promises on the rebuilt path, at `522a2f86`](promises-check-of-the-new-path.md)
+- [The check of promises at `a4052a290`, with six new scenarios](promises-check-of-the-release.md)
 - [What the check of promises has found](promises-check.md)
 - [The benchmarks of 0.2.0](release-benchmarks.md)
 - [The last check of 0.2.0](release-check.md)
