@@ -91,6 +91,41 @@ class PacingBotTest {
     awaitLine("c1 HOLD stale");
   }
 
+  @Test
+  void itsTrialOfASilenceEndsThoughNoWindowDoes() {
+    job.put("c1", 1_000_000);
+    job.served.cluster.sawSilent(List.of(new SilentSource(0, "eu", "eu.wins", START, 1000)));
+    job.spend(0, 6, "c1", 1);
+    start(job.served.gateway.url(), "daily");
+
+    awaitLine("c1 BID 1%");
+    awaitLine("c1 HOLD stale");
+  }
+
+  @Test
+  void theTimeThatItHeldForWantOfAGatewayDoesNotLowerItsIdeaOfDemand() {
+    job.put("c1", 1000);
+    job.spend(0, 1, "c1", 400);
+    start(job.served.gateway.url(), "daily");
+    awaitLine("c1 BID 20%");
+
+    job.served.current.set(false);
+    awaitLine("c1 HOLD no_gateway");
+    job.spend(1, 31, "c1", 1);
+    job.served.current.set(true);
+
+    assertThat(says.lines().filter(line -> line.contains("BID")).findFirst())
+        .contains("c1 BID 19%");
+  }
+
+  @Test
+  void itEndsWithTheGatewaysMessageIfItsFilterIsWrong() throws Exception {
+    start(job.served.gateway.url(), "daily", "campain_id=c1");
+
+    assertThat(bot.errorReader(UTF_8).lines()).anyMatch(line -> line.contains("campaign_id"));
+    assertThat(bot.waitFor()).isOne();
+  }
+
   private void awaitLine(String line) {
     assertThat(says.lines().anyMatch(line::equals)).as(line).isTrue();
   }
@@ -100,7 +135,7 @@ class PacingBotTest {
         Stream.concat(Stream.of("python3", "../examples/pacing_bot.py"), Stream.of(arguments))
             .toList();
     try {
-      bot = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+      bot = new ProcessBuilder(command).start();
       says = bot.inputReader(UTF_8);
     } catch (IOException e) {
       abort("The example bot needs python3, which is not installed.");
