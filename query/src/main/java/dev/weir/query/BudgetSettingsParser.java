@@ -4,13 +4,17 @@ import dev.weir.core.job.Budget;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.sql.LookupTable;
 import dev.weir.query.table.FollowedTable;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -24,7 +28,7 @@ record BudgetSettingsParser(JobFileYamlNode entry, Job job, Query query, LookupT
   static List<Budget> read(JobFileYamlNode file, Job job, List<LookupTable> tables) {
     return file.find(BUDGETS).stream()
         .flatMap(budgets -> budgets.entries().stream())
-        .map(entry -> of(entry, job, tables).budget())
+        .map(entry -> of(entry, job, tables).checkedBudget())
         .toList();
   }
 
@@ -51,6 +55,48 @@ record BudgetSettingsParser(JobFileYamlNode entry, Job job, Query query, LookupT
       throw setting.wrong("%s '%s'. %s", lack, name, SpellingSuggestions.hint(name, names));
     }
     return choices.get(names.indexOf(name));
+  }
+
+  private Budget checkedBudget() {
+    Budget budget = budget();
+    if (!job.has(JobTrait.UNCHECKED)) { // A stored job must open.
+      checkRows(budget);
+    }
+    return budget;
+  }
+
+  /** Each row that the job lists must be the only one of some group, as for a join. */
+  private void checkRows(Budget budget) {
+    List<Field> all = job.groupFields(query.stated());
+    List<Field> fields =
+        budget.byNames().stream()
+            .flatMap(name -> all.stream().filter(field -> field.name().equals(name)).limit(1))
+            .toList();
+    String by = String.join(" and ", budget.byNames());
+    Map<List<String>, Integer> numberByGroup = new HashMap<>();
+    for (List<String> cells : budget.table().cells()) {
+      int number = numberByGroup.size() + 1;
+      Optional<List<String>> group = budget.groupOf(cells, fields);
+      if (group.isEmpty()) {
+        throw entry.wrong(
+            "row %d of %s is no group's, since its %s is empty or has more digits than the query's."
+                + " Mend it, or remove it.",
+            number, table.name(), by);
+      }
+      Integer earlier = numberByGroup.put(group.get(), number);
+      if (earlier != null) {
+        throw entry.wrong(
+            "rows %d and %d of %s have the same %s, and a group can have only one limit. Remove"
+                + " one, or add a column to `by`.",
+            earlier, number, table.name(), by);
+      } else if (budget.zoneOf(cells).isEmpty()) {
+        throw entry.wrong(
+            "in row %d of %s, '%s' is no time zone. Write one such as Europe/Oslo or +05:30.",
+            number,
+            table.name(),
+            InvalidEventMessages.value(cells.get(budget.zone().orElseThrow())));
+      }
+    }
   }
 
   private Budget budget() {

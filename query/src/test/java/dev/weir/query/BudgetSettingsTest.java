@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Budget;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.table.FollowedTable;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +42,33 @@ class BudgetSettingsTest {
   @Test
   void aQueryOfThePastNeedsNoneOfTheBudgetsQueries() {
     assertThat(JobFile.parseWith(JOB, "SELECT COUNT(*) AS n FROM impressions").budgets()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          [a, 9000, UTC];      rows 1 and 3 of caps have the same campaign_id
+          [null, 5, UTC];      row 3 of caps is no group's
+          [c, 5, Mars/Crater]; in row 3 of caps, 'Mars/Crater' is no time zone
+          """)
+  void aListedRowThatCannotHoldIsRefusedUnlessTheJobIsStored(String row, String message) {
+    String file =
+        JOB.substring(0, JOB.indexOf("tables:"))
+            + """
+            tables:
+              caps:
+                columns: {campaign_id: {type: text, optional: true}, most: {type: integer}, tz: {type: text}}
+                rows: [[a, 500, UTC], [b, 800, Europe/Oslo], %s]
+            budgets:
+              daily: {query: pacing, measure: spend, table: caps, by: campaign_id, limit: most, period: day, zone: tz}
+            """
+                .formatted(row);
+
+    assertThatThrownBy(() -> JobFile.parse(file)).hasMessageContaining(message);
+    assertThat(JobFile.parse(file, Set.of(JobTrait.UNCHECKED)).budgets()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -1,6 +1,11 @@
 package dev.weir.core.job;
 
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -41,7 +46,15 @@ public record Budget(
       List<Field> columns,
       List<List<Object>> rows,
       Optional<String> topic,
-      Encoding encoding) {}
+      Encoding encoding) {
+
+    /** Its rows, with each value as text or null. */
+    public List<List<String>> cells() {
+      return rows.stream()
+          .map(row -> row.stream().map(cell -> Objects.toString(cell, null)).toList())
+          .toList();
+    }
+  }
 
   public Field column(int index) {
     return table.columns.get(index);
@@ -49,5 +62,43 @@ public record Budget(
 
   public List<String> byNames() {
     return by.stream().map(this::column).map(Field::name).toList();
+  }
+
+  /**
+   * The group that a row names, as results spell it. Empty if no group can have its values.
+   *
+   * @param cells each column's text or units, or null
+   * @param fields the query's that match {@code by}
+   */
+  public Optional<List<String>> groupOf(List<String> cells, List<Field> fields) {
+    List<String> values = new ArrayList<>();
+    for (int at = 0; at < by.size(); at++) {
+      String literal = column(by.get(at)).literal(cells.get(by.get(at)));
+      if (literal == null) {
+        return Optional.empty();
+      }
+      try {
+        values.add(fields.get(at).canonical(literal));
+      } catch (NumberFormatException hasMoreDigitsThanAnyGroup) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(values);
+  }
+
+  /** Where a row's periods begin, which is in UTC if it names no zone. Empty if that is illegal. */
+  public Optional<ZoneId> zoneOf(List<String> cells) {
+    try {
+      return Optional.of(
+          zone.map(cells::get).filter(id -> !id.isEmpty()).map(ZoneId::of).orElse(ZoneOffset.UTC));
+    } catch (DateTimeException noSuchZone) {
+      return Optional.empty();
+    }
+  }
+
+  /** The same whichever rows the job lists for it. */
+  public Budget withoutRows() {
+    var empty = new Table(table.name, table.columns, List.of(), table.topic, table.encoding);
+    return new Budget(name, query, measure, empty, by, limit, period, zone, since, notifyAt);
   }
 }
