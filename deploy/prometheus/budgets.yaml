@@ -2,6 +2,14 @@
 groups:
   - name: weir-budgets
     rules:
+      # This one needs a scrape of a gateway's own /metrics.
+      - alert: BudgetsUnjudged
+        expr: max by (job) (weir_gateway_budgets_unjudged) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some budgets of {{ $labels.job }} cannot be judged, so their bots hold. weir status says why."
+
       - alert: BudgetOverspent
         expr: max without (instance) (weir_budget_spent_low > 1.01 * weir_budget_limit)
         labels: {severity: page}

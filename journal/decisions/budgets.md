@@ -1,6 +1,6 @@
 # Budgets are totals set against a table, in the gateway
 
-Status: current.
+Status: current, but for where limits come from and when an alert repeats. [A later decision](budget-tables.md) changed those.
 
 ## The problem
 

@@ -91,7 +91,7 @@ final class DoctorCommand implements Callable<Integer> {
       own.add(TopicSpec.ofSchemas(topics));
     }
     manifest.stream()
-        .flatMap(running -> FollowedTable.of(running.job()).stream())
+        .flatMap(running -> FollowedTable.readBy(running.job()).stream())
         .forEach(table -> own.add(TopicSpec.ofTable(topics, table.id())));
     if (manifest.filter(running -> running.job().hasAlerts()).isPresent()) {
       own.add(TopicSpec.ofAlerts(topics));

@@ -154,6 +154,7 @@ final class RunCommand implements Callable<Integer> {
             node.history(),
             node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
+        node.reportBudgets(gateway::unjudgedBudgets);
         saveRollupsAtStop(gateway, node);
       } else {
         gateway.markWaiting("This node is warming up.");

@@ -10,11 +10,16 @@ import java.util.Objects;
  * @param doubts those that wait for an operator
  * @param slowClocks the brokers whose clocks are well behind the others'
  * @param tables those that follow a topic
+ * @param budgets those that its gateway cannot judge
  */
 public record InputFindings(
-    List<InputDoubt> doubts, List<SlowClock> slowClocks, List<Table> tables) {
+    List<InputDoubt> doubts,
+    List<SlowClock> slowClocks,
+    List<Table> tables,
+    List<UnjudgedBudget> budgets) {
 
-  public static final InputFindings NONE = new InputFindings(List.of(), List.of(), List.of());
+  public static final InputFindings NONE =
+      new InputFindings(List.of(), List.of(), List.of(), List.of());
 
   /** A broker's clock is behind by at least so much. */
   public record SlowClock(int broker, long behindMs) {}
@@ -38,11 +43,30 @@ public record InputFindings(
     TOO_LARGE
   }
 
+  /**
+   * One reason why some or all of a budget's rows are not safe, and get no alerts.
+   *
+   * @param rows how many, or 0 if it is all of them or their number is unknown
+   * @param why the refusal, or empty
+   */
+  public record UnjudgedBudget(String name, BudgetFault fault, int rows, String why) {}
+
+  /** What keeps a budget from being judged. */
+  public enum BudgetFault {
+    STALE_TABLE,
+    BAD_ROWS,
+    /** Some of its table's records are lost or unreadable, and their groups are unknown. */
+    LACKING_ROWS,
+    /** The gateway lacks its table, or some totals. */
+    REFUSED
+  }
+
   /** A status record may have been written by anybody, so nulls are passed over. */
   public InputFindings {
     doubts = present(doubts);
     slowClocks = present(slowClocks);
     tables = present(tables);
+    budgets = present(budgets);
   }
 
   private static <T> List<T> present(List<T> items) {

@@ -135,6 +135,8 @@ public enum Metric {
   GATEWAY_CURRENT(GAUGE, "1 while the gateway has the end of the results topic"),
   GATEWAY_READY(GAUGE, "1 once it can total the whole of the last day"),
   GATEWAY_ALERTS_WAITING(GAUGE, "Alerts of budgets that it has found, and that nobody has written"),
+  GATEWAY_BUDGETS_UNJUDGED(
+      GAUGE, "Budgets that it cannot judge, in whole or in part. `weir status` says why"),
   GATEWAY_REBUILDING(GAUGE, "1 while it is still reading old results"),
   GATEWAY_HISTORY_BYTES(GAUGE, "The room that recent results and the day's rollups take"),
   GATEWAY_DISK_BYTES(GAUGE, "The disk that its files take"),

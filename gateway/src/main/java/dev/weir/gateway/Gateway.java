@@ -3,6 +3,7 @@ package dev.weir.gateway;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapShare;
+import dev.weir.engine.InputFindings.UnjudgedBudget;
 import dev.weir.engine.Metric;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobHistoryFollower;
@@ -169,16 +170,23 @@ public final class Gateway implements AutoCloseable {
     follower = new StoreRebuildSupervisor(kafka, store, history, clock, cpus, this::wake);
     brokerWatcher = new ClusterStateFollower(kafka, job, history, cluster, clock);
     BooleanSupplier current = () -> follower.current() && brokerWatcher.hasSoughtSilence();
-    budgets = new BudgetKeeper(kafka, store, manifest.id(), follower::current, clock, this::wake);
+    budgets = new BudgetKeeper(kafka, store, history, follower::current, clock, this::wake);
     var source = new ApiDataSource(store, cluster, budgets.budgets(), current, clock);
     if (alone) {
       router.rehearse(source);
     }
     serve(source, PATIENCE);
     Metric.GATEWAY_ALERTS_WAITING.gauge(meters, budgets::alertsWaiting);
+    Metric.GATEWAY_BUDGETS_UNJUDGED.gauge(
+        meters, () -> unjudgedBudgets().stream().map(UnjudgedBudget::name).distinct().count());
     budgets.start();
     follower.start();
     brokerWatcher.start();
+  }
+
+  /** Those that it cannot judge, in whole or in part. Any thread may ask. */
+  public List<UnjudgedBudget> unjudgedBudgets() {
+    return budgets == null ? List.of() : budgets.unjudged();
   }
 
   void serve(ApiDataSource source, Duration patience) {

@@ -21,6 +21,7 @@ class AlertsTest {
   private static final long MIDNIGHT = START + 16 * 3_600_000;
 
   private final List<byte[]> topic = new ArrayList<>();
+  private final List<Long> stampsMs = new ArrayList<>();
   private Budgeted job = new Budgeted(START, file -> file);
   private AlertOutbox outbox = new AlertOutbox();
   private AlertJudge judge = new AlertJudge(outbox::offer);
@@ -33,7 +34,12 @@ class AlertsTest {
   private void replaceGateway() {
     outbox = new AlertOutbox();
     judge = new AlertJudge(outbox::offer);
-    topic.forEach(outbox::noteWritten);
+    read(outbox);
+  }
+
+  private void read(AlertOutbox into) {
+    IntStream.range(0, topic.size())
+        .forEach(at -> into.noteWritten(topic.get(at), stampsMs.get(at)));
   }
 
   private boolean step() {
@@ -51,7 +57,8 @@ class AlertsTest {
   private List<String> write() throws InterruptedException {
     List<byte[]> records = outbox.first(1000, 0).stream().map(Alert::toJson).toList();
     topic.addAll(records);
-    records.forEach(outbox::noteWritten);
+    records.forEach(any -> stampsMs.add(job.served.clock.getAsLong()));
+    read(outbox);
     return records.stream()
         .map(json -> Served.parse(new String(json, UTF_8)))
         .map(
@@ -116,7 +123,7 @@ class AlertsTest {
     replaceGateway();
     assertThat(written()).containsExactly("c1 surely 0.9 of 1000");
 
-    topic.forEach(behind::noteWritten);
+    read(behind);
 
     assertThat(inHand).hasSize(1);
     assertThat(behind.areAllNews(inHand)).isFalse();
@@ -152,6 +159,90 @@ class AlertsTest {
 
     job.spend(1, 3, "c1", 90);
     assertThat(written()).containsExactly("c1 surely 0.9 of 100");
+  }
+
+  @Test
+  void aLimitThatIsCutBackAlertsAgainOnceEachTime() throws Exception {
+    job.put("c1", 1000);
+    job.spend(0, 1, "c1", 910);
+    assertThat(written()).containsExactly("c1 surely 0.9 of 1000");
+
+    for (int round = 1; round <= 3; round++) {
+      job.put("c1", 5000, null, null, START + round * WINDOW + 1);
+      job.spend(round, round + 1, "c1", 1);
+      assertThat(written()).isEmpty();
+
+      job.put("c1", 1000, null, null, START + (round + 1) * WINDOW);
+      assertThat(written()).containsExactly("c1 surely 0.9 of 1000");
+      replaceGateway();
+      assertThat(written()).isEmpty();
+    }
+
+    job.remove("c1"); // As on a gateway that never saw the raise.
+    job.put("c1", 1000, null, null, START + 4 * WINDOW);
+    assertThat(written()).isEmpty();
+    assertThat(topic.stream().map(json -> Served.parse(new String(json, UTF_8)).get("id")))
+        .hasSize(4)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCutThatIsFoundBeforeTheTopicIsReadIsWrittenOnlyIfItIsNews() throws Exception {
+    job.put("c1", 1000);
+    job.spend(0, 1, "c1", 910);
+    written();
+    job.put("c1", 5000, null, null, START + WINDOW + 1);
+    job.spend(1, 2, "c1", 1);
+    job.put("c1", 1000, null, null, START + 2 * WINDOW);
+
+    for (int expected : List.of(1, 0)) {
+      outbox = new AlertOutbox();
+      judge = new AlertJudge(outbox::offer);
+      step();
+      read(outbox);
+      assertThat(write()).hasSize(expected);
+    }
+  }
+
+  @Test
+  void aDayIsJudgedByTheLimitThatItEndedWithThoughItsRowHasTheNextDays() throws Exception {
+    job.served.close();
+    job = new Budgeted(MIDNIGHT - 2 * WINDOW, file -> file);
+    job.put("c1", 10);
+    job.put("c1", 1000, null, null, MIDNIGHT - 5);
+    job.put("c1", 20, null, null, MIDNIGHT + 1);
+    job.put("c1", 5000, null, null, MIDNIGHT + 2);
+    job.spend(0, 1, "c1", 950);
+    assertThat(written())
+        .as("while results are still in it")
+        .containsExactly("c1 surely 0.9 of 1000");
+
+    job.spend(1, 3, "c1", 50);
+    assertThat(written()).containsExactly("c1 surely 1.0 of 1000");
+  }
+
+  @Test
+  void theRowsThatAVersionListsHoldOnlyForDaysThatEndAfterItBegins() throws Exception {
+    String listed =
+        """
+        tables:
+          caps: {columns: {campaign_id: {type: text}, most: {type: integer}}, rows: [[cut, %d], [raised, %d], [same, 500]]}
+        budgets:
+          daily: {query: pacing, measure: spend, table: caps, by: campaign_id, limit: most, period: day, notify_at: [100%%]}
+        """;
+    job.served.close();
+    job =
+        new Budgeted(
+            MIDNIGHT - 2 * WINDOW,
+            file -> file.replace(Budgeted.BUDGETS, listed.formatted(9000, 400)));
+    Log.Draft window = job.log.window(0, 0);
+    List.of("cut", "raised", "same").forEach(name -> window.row(name, "east", 600));
+    job.served.add(window.commit());
+    job.spend(1, 3, "same", 0);
+    job.log.change(job.store, 3, file -> file + listed.formatted(100, 9000));
+    job.spend(3, 4, "same", 0);
+
+    assertThat(written()).containsExactly("raised surely 1.0 of 400", "same surely 1.0 of 500");
   }
 
   @Test

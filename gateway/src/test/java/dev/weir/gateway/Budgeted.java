@@ -28,9 +28,14 @@ final class Budgeted {
 
   /** Its clock stays at the end of the latest window until the test sets another. */
   Budgeted(Served served, long firstMs, UnaryOperator<String> edit) {
+    this(served, firstMs, edit, Long.MAX_VALUE);
+  }
+
+  /** The same with only so much memory for its results, and for one total. */
+  Budgeted(Served served, long firstMs, UnaryOperator<String> edit, long roomBytes) {
     log =
         new Log(1, firstMs, JobFile.parse(edit.apply(Log.text("pacing-breakdown.yaml") + BUDGETS)));
-    store = log.storeOfOwnJob();
+    store = log.storeOfOwnJob(roomBytes);
     this.served = served.serve(store, Duration.ofMinutes(1));
     served.clock = () -> store.latestEndMs(store.job().queries().get(0)).orElse(firstMs);
   }
@@ -56,7 +61,7 @@ final class Budgeted {
   }
 
   void remove(String campaign) {
-    served.tables.forEach(table -> table.remove(campaign));
+    served.tables.forEach(table -> table.remove(campaign, 0));
     served.gateway.wake();
   }
 

@@ -230,7 +230,7 @@ class BudgetsTest {
         .put("another key", List.of("c1", "9", "UTC", "9", "0"), any -> false, 0);
     assertThat(job.row(DAILY, "c1").get("limit").asLong()).isEqualTo(9);
 
-    job.served.tables.get(0).remove("another key");
+    job.served.tables.get(0).remove("another key", 0);
     assertThat(job.row(DAILY, "c1").get("limit").asLong()).isEqualTo(5);
   }
 

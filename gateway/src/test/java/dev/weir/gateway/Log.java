@@ -81,7 +81,11 @@ public final class Log {
 
   /** A store that has read this log from its start. */
   public ResultStore storeOfOwnJob() {
-    return store(job, Long.MAX_VALUE);
+    return storeOfOwnJob(Long.MAX_VALUE);
+  }
+
+  public ResultStore storeOfOwnJob(long budgetBytes) {
+    return store(job, budgetBytes);
   }
 
   public ResultStore store(long budgetBytes) {

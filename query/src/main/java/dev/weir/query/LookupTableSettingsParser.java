@@ -55,7 +55,8 @@ final class LookupTableSettingsParser {
             topic,
             EncodingSettingsParser.read(entry, topic, columns, traits),
             columns,
-            List.of());
+            List.of(),
+            /* isOfBudget= */ false);
     return new LookupTable(table.name(), columns, List.of(), Optional.of(table));
   }
 

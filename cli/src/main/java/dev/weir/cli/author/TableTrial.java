@@ -27,7 +27,10 @@ public final class TableTrial implements AutoCloseable {
   /** It throws as {@link TableSnapshot#take} does. Another job's tables are read when needed. */
   public TableTrial(KafkaSettings kafka, Job job) {
     this.kafka = kafka;
-    FollowedTable.readBy(job).forEach(table -> describe(snapshotOf(table)));
+    FollowedTable.readBy(job).stream()
+        .map(table -> table.by(table.keyColumns())) // A budget has the rows that such a join has.
+        .distinct()
+        .forEach(table -> describe(snapshotOf(table)));
     offer = RowsOfPanes.offer(job.namespace(), (table, paneMs) -> snapshotOf(table).rows());
   }
 

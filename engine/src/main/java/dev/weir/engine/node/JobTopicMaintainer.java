@@ -146,7 +146,7 @@ final class JobTopicMaintainer {
     if (!FollowedTable.allRegistriesOf(job).isEmpty()) {
       specs.add(TopicSpec.ofSchemas(topics));
     }
-    FollowedTable.of(job).forEach(table -> specs.add(TopicSpec.ofTable(topics, table.id())));
+    FollowedTable.readBy(job).forEach(table -> specs.add(TopicSpec.ofTable(topics, table.id())));
     if (job.hasAlerts()) {
       specs.add(TopicSpec.ofAlerts(topics));
     }

@@ -49,6 +49,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   private final ReaderCpuBudget cpu;
   private final JobVersionPipelines pipelines;
   private final NodeTables tables;
+  private final Supplier<List<InputFindings.UnjudgedBudget>> budgets;
   private final IntSupplier asksFor;
 
   private Future<?> lastReport = CompletableFuture.completedFuture(null);
@@ -68,8 +69,10 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
       ReaderCpuBudget cpu,
       JobVersionPipelines pipelines,
       NodeTables tables,
+      Supplier<List<InputFindings.UnjudgedBudget>> budgets,
       IntSupplier asksFor) {
     this.tables = tables;
+    this.budgets = budgets;
     this.context = context;
     this.roles = roles;
     this.offer = offer;
@@ -192,7 +195,8 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         asksFor.getAsInt(),
         Runtime.getRuntime().maxMemory(),
         BrokerClient.fetchQuotasOfThisProcess(),
-        new InputFindings(replicas().doubts(), context.clock().slowClocks(), tables.findings()),
+        new InputFindings(
+            replicas().doubts(), context.clock().slowClocks(), tables.findings(), budgets.get()),
         offer.zone(),
         offer.need().cores());
   }

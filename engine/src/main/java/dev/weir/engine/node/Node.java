@@ -5,6 +5,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.engine.CpuNeed;
 import dev.weir.engine.HeapBudget;
+import dev.weir.engine.InputFindings;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
@@ -45,6 +46,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
@@ -95,6 +97,7 @@ public final class Node implements AutoCloseable {
   private JobHistoryFollower history;
   private LogClock clock;
   private NodeTables tables;
+  private volatile Supplier<List<InputFindings.UnjudgedBudget>> budgets = List::of;
   private KafkaSoundness soundness;
   private NoteAndCloseReportSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
@@ -332,10 +335,15 @@ public final class Node implements AutoCloseable {
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     MetricsAndStatusReporter nodeMetrics =
         new MetricsAndStatusReporter(
-            context, roles, offer, cpu, pipelines, tables, request::asksFor);
+            context, roles, offer, cpu, pipelines, tables, () -> budgets.get(), request::asksFor);
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
     return pipelines;
+  }
+
+  /** Has its status say which budgets its gateway cannot judge. */
+  public void reportBudgets(Supplier<List<InputFindings.UnjudgedBudget>> unjudged) {
+    budgets = unjudged;
   }
 
   /** Completes once the node does its share of the work, which a new one waits for until warm. */

@@ -38,8 +38,9 @@ record Forerunners(List<FollowedTable> tables, long firstPaneMs) {
   private static List<FollowedTable> othersIn(
       List<JobManifest> versions, FollowedTable table, JobHistory job) {
     List<FollowedTable> all = new ArrayList<>();
-    versions.forEach(version -> all.addAll(0, FollowedTable.of(job.outline(version))));
+    versions.forEach(version -> all.addAll(0, FollowedTable.readBy(job.outline(version))));
     return all.stream()
+        .filter(other -> table.isOfBudget() || !other.isOfBudget())
         .filter(other -> other.topic().equals(table.topic()) && !other.id().equals(table.id()))
         .distinct()
         .toList();

@@ -578,7 +578,11 @@ final class TableCopier implements AutoCloseable {
     if (needsValue(record)) {
       RowChange change =
           parser.parse(key, record.value(), record.timestamp(), earliestMs, batch::rowOf);
-      change = isNew(record) ? date(record, change) : change;
+      if (table.isOfBudget()) {
+        change = dateByStamp(record, change, nowMs);
+      } else if (isNew(record)) {
+        change = date(record, change);
+      }
       key = change.recordKey();
       if (isNew(record) && rereadsInOutage()) {
         doubtIfOldRecordsAreGone(change, record.partition());
@@ -592,6 +596,9 @@ final class TableCopier implements AutoCloseable {
         boolean isPostponed = postpones(record, change);
         // It waits for the sweep's end, since a later record of its key counts only beside a row.
         isOldDeletion = !isNew(record) && !isPostponed && change.cells() == null;
+        if (table.isOfBudget() && isInFirstReread(record) && !isPostponed && !isOldDeletion) {
+          batch.add(new RowChange(key, null, 0)); // An inherited row takes its record's date.
+        }
         if (isPostponed || (!isOldDeletion && batch.add(change))) {
           noteIfBad(record, key);
         }
@@ -649,6 +656,20 @@ final class TableCopier implements AutoCloseable {
     }
     sweep.postponed().put(change, record.value() == null);
     return true;
+  }
+
+  private boolean isInFirstReread(ConsumerRecord<byte[], byte[]> record) {
+    return !isNew(record) && latestMs == 0;
+  }
+
+  /**
+   * A change with the time when it was made. Whatever its stamp says, that is by now, and after the
+   * last look at the topic that did not find it.
+   */
+  private RowChange dateByStamp(
+      ConsumerRecord<byte[], byte[]> record, RowChange change, long nowMs) {
+    long madeMs = Math.max(isNew(record) ? freshMs : 0, Math.min(record.timestamp(), nowMs));
+    return new RowChange(change.recordKey(), change.cells(), madeMs);
   }
 
   /** A new record's change, with the time from which it holds. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -60,6 +61,7 @@ final class TableKeeper implements WorkerThread.Task {
   private volatile boolean hasLoaded;
   private volatile boolean hasSeenHistory;
   private volatile long heldSinceMs = Long.MAX_VALUE;
+  private Consumer<TableHistory> onNewHistory = any -> {};
   private HistoryTopic topic;
   private StepWriter writer;
   private long next = TableStep.NO_OFFSET;
@@ -90,6 +92,11 @@ final class TableKeeper implements WorkerThread.Task {
     history = new TableHistory(table, 0, false);
     failures = RepeatedFailure.tolerated("The history of table " + table.name() + " is held up");
     lackOfRoom = new RepeatedFailure("Table " + table.name() + " does not fit in this node");
+  }
+
+  /** It hands over each history that it begins to read, before that has taken any step. */
+  void onNewHistory(Consumer<TableHistory> listener) {
+    onNewHistory = listener;
   }
 
   /** For any thread, as are the next seven. */
@@ -157,6 +164,7 @@ final class TableKeeper implements WorkerThread.Task {
       stopWriting();
       next = topic.latestChapter().offset();
       history = new TableHistory(table, next, false);
+      onNewHistory.accept(history);
       isOfAnotherTopic = false;
     }
     topic.read(next, end, this::take, () -> isOfAnotherTopic || tooLarge != null);
@@ -290,11 +298,13 @@ final class TableKeeper implements WorkerThread.Task {
           table.name());
     } else {
       LOG.warn(
-          "Topic {} of table {} cannot be read ({}). Windows whose rows are unknown are flagged"
-              + " missing_input, and recounted once it can",
+          "Topic {} of table {} cannot be read ({}). {}",
           table.topic(),
           table.name(),
-          copier.isAbsent() ? "it does not exist" : copier.failure().get().getMessage());
+          copier.isAbsent() ? "it does not exist" : copier.failure().get().getMessage(),
+          table.isOfBudget()
+              ? "Its budgets are not safe until it can"
+              : "Windows whose rows are unknown are flagged missing_input, and recounted once it can");
     }
   }
 
@@ -303,10 +313,12 @@ final class TableKeeper implements WorkerThread.Task {
       badRow = row;
       badRowMs = nowMs;
       LOG.warn(
-          "Table {} has a bad row, {}. Events that need its bad values are invalid until it is"
-              + " written again",
+          "Table {} has a bad row, {}. {} until it is written again",
           table.name(),
-          row);
+          row,
+          table.isOfBudget()
+              ? "A budget that needs its bad values is not safe"
+              : "Events that need its bad values are invalid");
     }
   }
 

@@ -42,6 +42,9 @@ final class MemoryTableTopic implements TableTopic {
   private int id;
   private boolean isDenied;
 
+  /** Null unless a transaction is open. */
+  private List<Long> stableEnds;
+
   int partitions() {
     return logs.size();
   }
@@ -53,6 +56,7 @@ final class MemoryTableTopic implements TableTopic {
   void makeAgain() {
     logs = new ArrayList<>(List.of(new Log()));
     id++;
+    stableEnds = null;
     isDenied = false;
   }
 
@@ -78,6 +82,11 @@ final class MemoryTableTopic implements TableTopic {
             new RecordHeaders(),
             Optional.of(log.epoch));
     log.records.put(log.end++, record);
+  }
+
+  /** While some producer's transaction is open, readers get nothing that others write. */
+  void setTransactionOpen(boolean isOpen) {
+    stableEnds = isOpen ? askForEnds().join().offsets() : null;
   }
 
   void electLeaders() {
@@ -132,7 +141,8 @@ final class MemoryTableTopic implements TableTopic {
     List<Node> leaders = logs.stream().map(any -> Node.noNode()).toList();
     return isDenied
         ? CompletableFuture.failedFuture(new UnknownTopicOrPartitionException())
-        : CompletableFuture.completedFuture(new TopicEnds("id" + id, leaders, ends, ends));
+        : CompletableFuture.completedFuture(
+            new TopicEnds("id" + id, leaders, stableEnds == null ? ends : stableEnds, ends));
   }
 
   @Override

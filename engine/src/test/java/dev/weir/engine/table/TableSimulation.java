@@ -59,6 +59,7 @@ final class TableSimulation {
   private long nextPaneMs = nowMs;
   TableHistory forerunner;
   private List<byte[]> forerunnersSteps = List.of();
+  private FollowedTable forerunnersTable;
   private long firstPaneMs = Long.MAX_VALUE;
   Supplier<List<RowChange>> repairs = List::of;
   private StepComposer composer;
@@ -86,9 +87,7 @@ final class TableSimulation {
     composer = null;
     int start = (int) history.chapter().offset();
     history = new TableHistory(table, start, false);
-    for (int offset = start; offset < steps.size(); offset++) {
-      history.take(offset, TableStep.parse(steps.get(offset)).orElseThrow());
-    }
+    replay(start, history);
     nowMs += outageMs;
   }
 
@@ -100,17 +99,32 @@ final class TableSimulation {
   /** The same from a pane that may have passed. Something else happens at each tick of the copy. */
   void changeColumnsFrom(long paneMs, Runnable meanwhile) {
     firstPaneMs = paneMs;
-    forerunner = history;
-    forerunnersSteps = List.copyOf(steps);
-    table = otherTable();
-    history = new TableHistory(table, 0, false);
-    steps.clear();
-    composer = null;
+    changeTo(otherTable());
     while (!history.chapter().isWhole()) {
       nextPaneMs = paneMs < Long.MAX_VALUE ? paneMs : nowMs - nowMs % PANE_MS + PANE_MS;
       meanwhile.run();
       run(TICK_MS);
     }
+  }
+
+  /** Goes on with a table that may inherit from the present one, as in {@link #changeColumns}. */
+  void changeTo(FollowedTable next) {
+    forerunner = history.chapter().isWhole() ? history : null;
+    forerunnersSteps = List.copyOf(steps);
+    forerunnersTable = table;
+    nextPaneMs = Math.max(nextPaneMs, nowMs);
+    table = next;
+    history = new TableHistory(table, 0, false);
+    steps.clear();
+    composer = null;
+  }
+
+  /** Gives another reader of the history the steps from an offset on, and says where they end. */
+  int replay(int from, TableHistory into) {
+    for (int offset = from; offset < steps.size(); offset++) {
+      into.take(offset, TableStep.parse(steps.get(offset)).orElseThrow());
+    }
+    return steps.size();
   }
 
   FollowedTable otherTable() {
@@ -222,7 +236,7 @@ final class TableSimulation {
   }
 
   private Inheritance inherit() {
-    var inheritance = new Inheritance(otherTable(), 0, firstPaneMs);
+    var inheritance = new Inheritance(forerunnersTable, 0, firstPaneMs);
     for (int offset = 0; offset < forerunnersSteps.size(); offset++) {
       inheritance.take(offset, TableStep.parse(forerunnersSteps.get(offset)).orElseThrow());
     }

@@ -17,6 +17,8 @@ import java.util.List;
  *
  * @param isSure whether its lower bound has, and not only its pace
  * @param toMs the end of the last window that was counted
+ * @param cutFromMs if the limit was a cut, when the higher one had been set; or else 0
+ * @param round how often this limit has been alerted on in this period, and raised and cut back
  */
 public record Alert(
     Budget budget,
@@ -26,7 +28,14 @@ public record Alert(
     double threshold,
     boolean isSure,
     Spending spending,
-    long toMs) {
+    long toMs,
+    long cutFromMs,
+    int round) {
+
+  Alert inRound(int other) {
+    return new Alert(
+        budget, fields, group, limit, threshold, isSure, spending, toMs, cutFromMs, other);
+  }
 
   /** The same on every gateway, whenever it finds this alert. No later build may change it. */
   public long id() {
@@ -38,7 +47,7 @@ public record Alert(
     var hash = Hashing.komihash5_0().hashStream().putString(budget.name());
     group.asList().forEach(hash::putString);
     hash.putLong(spending.period().startMs()).putDouble(limit).putDouble(threshold);
-    return hash.getAsLong() | 1;
+    return (round == 0 ? hash : hash.putInt(round)).getAsLong() | 1;
   }
 
   /**

@@ -1,7 +1,9 @@
 package dev.weir.gateway.budget;
 
+import dev.weir.core.job.Budget;
 import dev.weir.core.job.Field;
 import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.totals.RangeContributions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +26,9 @@ import java.util.function.Function;
  * But a sweep of 250,000 rows takes seconds. So each row also has a <i>headroom</i> below its next
  * threshold, from which each new window's estimate is taken, and a row that has none left is judged
  * at once. For one thread.
+ *
+ * <p>A sweep also finds the rows that cannot be judged, so a budget with no thresholds gets one
+ * too.
  */
 public final class AlertJudge {
 
@@ -31,6 +37,21 @@ public final class AlertJudge {
 
   /** An inexact window's pace is seldom above its estimate times this. */
   private static final int INEXACT_FACTOR = 2;
+
+  /** It rests for so long after a sweep that was refused some totals. */
+  private static final long RETRY_MS = 2000;
+
+  /** The same after any sweep, if there are no thresholds. */
+  private static final long IDLE_MS = 60_000;
+
+  /** How many rows a sweep could not judge, and why not the first of them. */
+  record Unjudged(int rows, String why) {
+    static final Unjudged NONE = new Unjudged(0, "");
+
+    Unjudged plus(int more, String theirWhy) {
+      return new Unjudged(rows + more, rows == 0 ? theirWhy : why);
+    }
+  }
 
   private final Consumer<Alert> found;
   private final Deque<List<Allotment>> urgent = new ArrayDeque<>();
@@ -45,14 +66,18 @@ public final class AlertJudge {
   private long sweepBeganMs;
   private long restsUntilMs;
   private boolean hasSwept;
+  private boolean hasJudged;
+  private boolean wasRefused;
+  private Unjudged inThisSweep = Unjudged.NONE;
+  private Unjudged inLastSweep = Unjudged.NONE;
 
   public AlertJudge(Consumer<Alert> found) {
     this.found = found;
   }
 
   /**
-   * Judges a few rows, and says whether any are left. It throws as totals do, and may then be
-   * called again.
+   * Judges a few rows, and says whether any are left. Rows whose totals are refused wait for the
+   * next sweep, so that they hold up no others.
    */
   public boolean step(BudgetView view, long nowMs) {
     if (!view.table().equals(table)) {
@@ -63,35 +88,57 @@ public final class AlertJudge {
       sweptRevision = -1;
       restsUntilMs = 0;
     }
-    urgent.addAll(view.inSteps(table.takeChanged()));
-    if (view.toMs() > screenedToMs) {
-      judgeFirst(view, screen(view));
+    boolean alerts = !view.budget().notifyAt().isEmpty();
+    List<Allotment> changed = table.takeChanged();
+    if (alerts) {
+      urgent.addAll(view.inSteps(changed));
+      findUrgent(view);
+    }
+    if (sweep.isEmpty() && view.revision() != sweptRevision && nowMs >= restsUntilMs) {
+      sweptRevision = view.revision();
+      sweepBeganMs = nowMs;
+      inThisSweep = Unjudged.NONE;
+      wasRefused = false;
+      sweep.addAll(view.inSteps(allRows()));
+    }
+    if (!urgent.isEmpty()) {
+      tryToJudge(view, urgent.remove());
+    } else if (!sweep.isEmpty()) {
+      Unjudged some = tryToJudge(view, sweep.remove());
+      inThisSweep = inThisSweep.plus(some.rows, some.why);
+      long restMs = Math.max(alerts ? 0 : IDLE_MS, REST_FACTOR * (nowMs - sweepBeganMs));
+      restsUntilMs = nowMs + (wasRefused ? RETRY_MS : restMs);
+    }
+    if (sweep.isEmpty()) {
+      inLastSweep = inThisSweep;
+      hasSwept |= hasJudged || !wasRefused;
+    }
+    return !urgent.isEmpty() || !sweep.isEmpty();
+  }
+
+  private void findUrgent(BudgetView view) {
+    try {
+      if (view.toMs() > screenedToMs) {
+        judgeFirst(view, screen(view));
+      }
+    } catch (UnanswerableException refusal) {
+      sweptRevision = -1; // A sweep finds those rows too, or says why it cannot.
     }
     screenedToMs = view.toMs();
     if (view.store().recounts() != recountsSeen && urgent.isEmpty() && hasSwept) {
       recountsSeen = view.store().recounts();
       judgeFirst(view, allRows().stream().filter(row -> row.headroom <= 0).toList());
     }
-    if (sweep.isEmpty() && view.revision() != sweptRevision && nowMs >= restsUntilMs) {
-      sweptRevision = view.revision();
-      sweepBeganMs = nowMs;
-      sweep.addAll(view.inSteps(allRows()));
-    }
-    if (!urgent.isEmpty()) {
-      judge(view, urgent.element());
-      urgent.remove();
-    } else if (!sweep.isEmpty()) {
-      judge(view, sweep.element());
-      sweep.remove();
-      restsUntilMs = nowMs + REST_FACTOR * (nowMs - sweepBeganMs);
-    }
-    hasSwept |= sweep.isEmpty();
-    return !urgent.isEmpty() || !sweep.isEmpty();
   }
 
-  /** Whether it has once judged every row. */
+  /** Whether it has once tried every row, and was not refused them all. */
   public boolean hasSwept() {
     return hasSwept;
+  }
+
+  /** As of the last whole sweep. */
+  Unjudged unjudged() {
+    return inLastSweep;
   }
 
   private List<Allotment> allRows() {
@@ -139,41 +186,80 @@ public final class AlertJudge {
     return due;
   }
 
-  private void judge(BudgetView view, List<Allotment> some) {
+  private Unjudged tryToJudge(BudgetView view, List<Allotment> some) {
+    try {
+      Unjudged unjudged = judge(view, some.stream().filter(table::isPresent).toList());
+      hasJudged = true;
+      return unjudged;
+    } catch (UnanswerableException refusal) {
+      wasRefused = true;
+      sweptRevision = -1;
+      return new Unjudged(some.size(), refusal.getMessage());
+    }
+  }
+
+  private Unjudged judge(BudgetView view, List<Allotment> rows) {
     SpendingAdder adder = new SpendingAdder(view, true);
     Function<Allotment, BudgetPeriod> present = adder.periodsAt(view.toMs());
-    // A limit does not hold for a period that had ended when it was set, though results still lag.
-    List<Allotment> rows =
-        some.stream()
-            .filter(table::isPresent)
-            .filter(row -> !Double.isNaN(row.terms.limit()))
-            .filter(row -> row.changedMs < present.apply(row).endMs())
-            .toList();
-
     // A period that has ended may yet be recounted, or no gateway may have seen its last windows.
-    List<Allotment> older =
-        rows.stream()
-            .filter(row -> present.apply(row).ends())
-            .filter(row -> Math.max(row.changedMs, view.definedMs()) < present.apply(row).startMs())
-            .toList();
-    Map<Long, Function<Allotment, BudgetPeriod>> before = new HashMap<>();
-    List<Spending> past =
-        adder.add(
-            older,
-            row ->
-                before
-                    .computeIfAbsent(present.apply(row).startMs() - 1, adder::periodsAt)
-                    .apply(row));
-    List<Spending> now = adder.add(rows, present);
-
-    List<Field> fields = view.fields();
-    for (int at = 0; at < older.size(); at++) {
-      report(view, fields, older.get(at), past.get(at));
+    if (view.budget().period() != Budget.Period.LIFETIME && !view.budget().notifyAt().isEmpty()) {
+      Map<Long, Function<Allotment, BudgetPeriod>> before = new HashMap<>();
+      Function<Allotment, BudgetPeriod> past =
+          row ->
+              before.computeIfAbsent(present.apply(row).startMs() - 1, adder::periodsAt).apply(row);
+      judge(view, adder, rows, past, (row, spending, headroom) -> {});
     }
-    for (int at = 0; at < rows.size(); at++) {
-      Allotment row = rows.get(at);
-      row.headroom = report(view, fields, row, now.get(at));
-      row.headroomUntilMs = now.get(at).period().endMs();
+    List<HoldReason> lacks = new ArrayList<>();
+    judge(
+        view,
+        adder,
+        rows,
+        present,
+        (row, spending, headroom) -> {
+          row.headroom = headroom;
+          row.headroomUntilMs = spending.period().endMs();
+          if (Double.isNaN(spending.spent().estimate())) {
+            lacks.add(spending.doubts().get(0));
+          }
+        });
+    return lacks.isEmpty() ? Unjudged.NONE : new Unjudged(lacks.size(), explain(lacks.get(0)));
+  }
+
+  private static String explain(HoldReason lack) {
+    return lack == HoldReason.TOO_LARGE
+        ? "Their totals need more memory than this gateway has."
+        : "Totals do not reach back to the start of their periods.";
+  }
+
+  private interface Verdicts {
+    void take(Allotment row, Spending spending, double headroom);
+  }
+
+  /** Judges each row by the limit that it has, or had, at the end of one of its periods. */
+  private void judge(
+      BudgetView view,
+      SpendingAdder adder,
+      List<Allotment> rows,
+      Function<Allotment, BudgetPeriod> periodOf,
+      Verdicts verdicts) {
+    long knownFromMs = Math.max(view.definedMs(), table.doubtedUntilMs());
+    List<Allotment> judged = new ArrayList<>();
+    List<Allotment> asThen = new ArrayList<>();
+    for (Allotment row : rows) {
+      Optional<Allotment> then =
+          row.atEndOf(periodOf)
+              .filter(its -> !Double.isNaN(its.terms.limit()))
+              .filter(its -> knownFromMs < periodOf.apply(its).endMs());
+      if (then.isPresent()) {
+        judged.add(row);
+        asThen.add(then.get());
+      }
+    }
+    List<Spending> spendings = adder.add(asThen, periodOf);
+    List<Field> fields = view.fields();
+    for (int at = 0; at < judged.size(); at++) {
+      Spending spending = spendings.get(at);
+      verdicts.take(judged.get(at), spending, report(view, fields, asThen.get(at), spending));
     }
   }
 
@@ -197,7 +283,9 @@ public final class AlertJudge {
                 threshold,
                 isSure,
                 spending,
-                view.toMs()));
+                view.toMs(),
+                row.cutFromMs,
+                /* round= */ 0));
       }
       headroom = isSure ? headroom : Math.min(headroom, amount - most);
     }

@@ -1,11 +1,20 @@
 package dev.weir.gateway.budget;
 
+import dev.weir.core.job.Budget;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.table.SortableName;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** One group's row of a budget's table. A change of the row makes a new one. */
 public final class Allotment {
+
+  /** The one that results are in, and the one before. */
+  private static final int PERIODS_JUDGED = 2;
 
   /**
    * What the row says.
@@ -14,7 +23,27 @@ public final class Allotment {
    * @param sinceMs null for the start of the job
    * @param isBad whether a cell that the budget reads is missing or illegal
    */
-  record Terms(GroupKeyValues group, double limit, ZoneId zone, Long sinceMs, boolean isBad) {}
+  record Terms(GroupKeyValues group, double limit, ZoneId zone, Long sinceMs, boolean isBad) {
+    static Terms bad(GroupKeyValues group) {
+      return new Terms(group, Double.NaN, ZoneOffset.UTC, null, true);
+    }
+
+    Terms of(GroupKeyValues other) {
+      return new Terms(other, limit, zone, sinceMs, isBad);
+    }
+  }
+
+  private record Former(Terms terms, long fromMs, long untilMs, long cutFromMs) {
+    Former endingBy(long timeMs) {
+      return new Former(terms, fromMs, Math.min(untilMs, timeMs), cutFromMs);
+    }
+
+    boolean sawEndOf(Budget.Period length) {
+      return length != Budget.Period.LIFETIME
+          && !terms.isBad
+          && fromMs < BudgetPeriod.holding(untilMs, length, terms.zone).startMs();
+    }
+  }
 
   /** A standing, and the state of the store that it was worked out from. */
   record Known(long toMs, long revision, Standing standing) {}
@@ -24,24 +53,88 @@ public final class Allotment {
   /** Its group, as the tables of totals spell it. */
   final byte[] name;
 
-  /** When the row came to say this, by its record's timestamp. */
+  /** When the row came to say this. */
   final long changedMs;
 
-  /** Shared by all requests and streams. Null until one asks. */
-  volatile Known known;
+  /** If its limit was a cut, when the higher one had been set; or else 0. */
+  final long cutFromMs;
+
+  /** What it said when earlier periods ended, from the latest. */
+  private final List<Former> formers;
+
+  // Shared by all requests and streams. Each is null until one asks.
+  private volatile Known known;
+  private volatile Known knownHidingOthers;
 
   // The alert judge owns these: how much more the group may spend before it is worth another look,
   // which is NaN before the first, and the end of the period for which that holds.
   double headroom = Double.NaN;
   long headroomUntilMs = BudgetPeriod.NEVER;
 
+  /** For a group that had no row. */
   Allotment(Terms terms, long changedMs) {
+    this(terms, changedMs, 0, List.of());
+  }
+
+  private Allotment(Terms terms, long changedMs, long cutFromMs, List<Former> formers) {
     this.terms = terms;
     name = SortableName.spell(terms.group.asList().toArray(String[]::new));
     this.changedMs = changedMs;
+    this.cutFromMs = cutFromMs;
+    this.formers = formers;
+  }
+
+  /** The row that takes its place at some time, which may be before its own. */
+  Allotment changedTo(Terms next, long atMs, Budget.Period length) {
+    List<Former> kept =
+        Stream.concat(
+                Stream.of(new Former(terms, changedMs, atMs, cutFromMs)),
+                formers.stream().map(former -> former.endingBy(atMs)))
+            .filter(former -> former.sawEndOf(length))
+            .limit(PERIODS_JUDGED)
+            .toList();
+    boolean isCut = !terms.isBad && (Double.isNaN(terms.limit) || next.limit < terms.limit);
+    return new Allotment(
+        next, atMs, next.limit == terms.limit ? cutFromMs : isCut ? changedMs : 0, kept);
+  }
+
+  /**
+   * The row as it was at the end of some period, or as it is if that is yet to come. No limit holds
+   * for a period that had ended when it was set.
+   */
+  Optional<Allotment> atEndOf(Function<Allotment, BudgetPeriod> periodOf) {
+    if (changedMs < periodOf.apply(this).endMs()) {
+      return Optional.of(this);
+    }
+    for (Former former : formers) {
+      var row = new Allotment(former.terms, former.fromMs, former.cutFromMs, List.of());
+      long endMs = periodOf.apply(row).endMs();
+      if (former.fromMs < endMs && endMs <= former.untilMs) {
+        return Optional.of(row);
+      }
+    }
+    return Optional.empty();
   }
 
   public GroupKeyValues group() {
     return terms.group;
+  }
+
+  /** Null if there is none. */
+  Known known(boolean hidesOthers) {
+    return hidesOthers ? knownHidingOthers : known;
+  }
+
+  /** Keeps a standing, unless it has one of a later window. */
+  void remember(boolean hidesOthers, Known found) {
+    Known old = known(hidesOthers);
+    if (old != null && old.toMs > found.toMs) {
+      return;
+    }
+    if (hidesOthers) {
+      knownHidingOthers = found;
+    } else {
+      known = found;
+    }
   }
 }

@@ -4,9 +4,7 @@ import dev.weir.core.job.Budget;
 import dev.weir.core.job.Field;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
-import java.time.DateTimeException;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,8 +13,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -32,13 +33,27 @@ public final class BudgetTable {
 
   private static final AtomicLong EDITIONS = new AtomicLong();
 
+  private record Claim(Object recordKey, Allotment.Terms terms, long changedMs) {}
+
   private final Budget budget;
   private final List<Field> groupFields;
-  private final Map<String, ZoneId> zones = new HashMap<>();
-  private final Map<Object, Allotment> byRecordKey = new HashMap<>();
-  private final Map<GroupKeyValues, List<Allotment>> claimsByGroup = new ConcurrentSkipListMap<>();
-  private final Queue<Allotment> unjudged = new ConcurrentLinkedQueue<>();
+  private final Map<ZoneId, ZoneId> zones = new HashMap<>();
+  private final Map<Object, Claim> byRecordKey = new HashMap<>();
 
+  /** From the latest. */
+  private final Map<GroupKeyValues, List<Claim>> claimsByGroup = new HashMap<>();
+
+  private final Map<GroupKeyValues, Allotment> rows = new ConcurrentSkipListMap<>();
+  private final Queue<Allotment> unjudged = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger badRows = new AtomicInteger();
+
+  /** The keys of records whose group is unknown. */
+  private final Set<Object> nameless = ConcurrentHashMap.newKeySet();
+
+  /** The keys that stand for lost records, which may have changed any row. */
+  private final Set<Object> doubts = ConcurrentHashMap.newKeySet();
+
+  private volatile long doubtedUntilMs;
   private volatile boolean isJudged;
   private volatile long edition = EDITIONS.incrementAndGet();
   private volatile long freshMs;
@@ -55,71 +70,107 @@ public final class BudgetTable {
    * @param cells each column's text or units, or null if it is null or bad
    */
   public void put(Object recordKey, List<String> cells, IntPredicate isBad, long changedMs) {
-    Optional<Allotment.Terms> terms = groupOf(cells).map(group -> termsOf(group, cells, isBad));
-    Allotment old = byRecordKey.get(recordKey);
-    if (old != null && terms.equals(Optional.of(old.terms)) && isPresent(old)) {
-      return;
-    }
-    // The new claim comes first, so that no reader finds the group without a row.
-    terms.ifPresent(its -> claim(recordKey, new Allotment(its, changedMs)));
-    if (old != null) {
-      release(recordKey, old);
+    Optional<Allotment.Terms> terms = termsOf(cells, isBad);
+    replace(recordKey, terms, changedMs);
+    if (terms.isEmpty() && budget.by().stream().anyMatch(isBad::test)) {
+      nameless.add(recordKey);
     }
   }
 
-  public void remove(Object recordKey) {
-    Optional.ofNullable(byRecordKey.get(recordKey)).ifPresent(old -> release(recordKey, old));
+  public void remove(Object recordKey, long changedMs) {
+    replace(recordKey, Optional.empty(), changedMs);
   }
 
-  private void claim(Object recordKey, Allotment row) {
-    byRecordKey.put(recordKey, row);
-    claimsByGroup.merge(
-        row.group(),
-        List.of(row),
-        (old, own) -> Stream.concat(own.stream(), old.stream()).toList());
-    changed(row.group());
+  /** Makes the table stale until a key is removed, since any row may be out of date. */
+  void doubtEveryRow(Object recordKey) {
+    doubts.add(recordKey);
   }
 
-  private void release(Object recordKey, Allotment row) {
-    byRecordKey.remove(recordKey, row);
-    claimsByGroup.compute(
-        row.group(),
-        (group, all) ->
-            all.size() == 1 ? null : all.stream().filter(each -> !each.equals(row)).toList());
-    changed(row.group());
+  /**
+   * Takes all the rows that a version of the job lists. A stored version may list one group with
+   * two limits, and its row is then bad.
+   */
+  void list(List<List<String>> listed, long changedMs) {
+    Map<Object, Allotment.Terms> byGroup = new HashMap<>();
+    listed.stream()
+        .flatMap(cells -> termsOf(cells, column -> false).stream())
+        .forEach(
+            terms ->
+                byGroup.merge(
+                    terms.group(),
+                    terms,
+                    (one, other) -> one.equals(other) ? one : Allotment.Terms.bad(one.group())));
+    Stream.concat(byRecordKey.keySet().stream(), byGroup.keySet().stream())
+        .distinct()
+        .toList()
+        .forEach(group -> replace(group, Optional.ofNullable(byGroup.get(group)), changedMs));
   }
 
-  private void changed(GroupKeyValues group) {
-    edition = EDITIONS.incrementAndGet();
-    if (isJudged) {
-      find(group).ifPresent(unjudged::add);
+  private void replace(Object recordKey, Optional<Allotment.Terms> terms, long changedMs) {
+    Optional<Claim> old = Optional.ofNullable(byRecordKey.remove(recordKey));
+    Optional<Claim> own = terms.map(its -> new Claim(recordKey, its, changedMs));
+    own.ifPresent(claim -> byRecordKey.put(recordKey, claim));
+    Stream.concat(own.stream(), old.stream())
+        .map(claim -> claim.terms.group())
+        .distinct()
+        .forEach(
+            group ->
+                settle(
+                    group,
+                    Stream.concat(
+                            own.filter(claim -> claim.terms.group().equals(group)).stream(),
+                            claimsByGroup.getOrDefault(group, List.of()).stream()
+                                .filter(claim -> !claim.recordKey.equals(recordKey)))
+                        .toList(),
+                    changedMs));
+    nameless.remove(recordKey);
+    if (doubts.contains(recordKey)) {
+      doubtedUntilMs = Math.max(doubtedUntilMs, changedMs);
+      doubts.remove(recordKey);
     }
   }
 
-  private Optional<GroupKeyValues> groupOf(List<String> cells) {
-    String[] values = new String[groupFields.size()];
-    for (int at = 0; at < values.length; at++) {
-      String literal = literalIn(cells, budget.by().get(at));
-      try {
-        values[at] = literal == null ? null : groupFields.get(at).canonical(literal);
-      } catch (NumberFormatException hasMoreDigitsThanAnyGroup) {
-        return Optional.empty();
+  /** Gives a group the row of its latest claim, unless it has that already. */
+  private void settle(GroupKeyValues group, List<Claim> claims, long changedMs) {
+    Allotment old = rows.get(group);
+    if (claims.isEmpty()) {
+      claimsByGroup.remove(group);
+      rows.remove(group);
+    } else {
+      claimsByGroup.put(group, claims);
+      Allotment.Terms terms = claims.get(0).terms;
+      if (old != null && old.terms.equals(terms)) {
+        return;
+      }
+      long sinceMs = Math.max(changedMs, claims.get(0).changedMs);
+      Allotment row =
+          old == null
+              ? new Allotment(terms, sinceMs)
+              : old.changedTo(terms, sinceMs, budget.period());
+      rows.put(group, row);
+      badRows.addAndGet(terms.isBad() ? 1 : 0);
+      if (isJudged) {
+        unjudged.add(row);
       }
     }
-    return Optional.of(new GroupKeyValues(values)).filter(all -> !all.asList().contains(null));
+    badRows.addAndGet(old != null && old.terms.isBad() ? -1 : 0);
+    edition = EDITIONS.incrementAndGet();
   }
 
-  private String literalIn(List<String> cells, int column) {
-    return budget.column(column).literal(cells.get(column));
+  /** Empty if the cells name no group. */
+  private Optional<Allotment.Terms> termsOf(List<String> cells, IntPredicate isBad) {
+    return budget
+        .groupOf(cells, groupFields)
+        .map(values -> termsOf(new GroupKeyValues(values.toArray(String[]::new)), cells, isBad));
   }
 
   private Allotment.Terms termsOf(GroupKeyValues group, List<String> cells, IntPredicate isBad) {
-    String limit = literalIn(cells, budget.limit());
-    Optional<ZoneId> zone = zoneOf(budget.zone().map(cells::get).orElse(""));
+    String limit = budget.column(budget.limit()).literal(cells.get(budget.limit()));
+    Optional<ZoneId> zone = budget.zoneOf(cells).map(its -> zones.computeIfAbsent(its, any -> its));
     return zone.isEmpty()
             || isBad.test(budget.limit())
             || budget.zone().or(budget::since).filter(isBad::test).isPresent()
-        ? new Allotment.Terms(group, Double.NaN, ZoneOffset.UTC, null, true)
+        ? Allotment.Terms.bad(group)
         : new Allotment.Terms(
             group,
             limit == null ? Double.NaN : Double.parseDouble(limit),
@@ -128,21 +179,27 @@ public final class BudgetTable {
             false);
   }
 
-  private Optional<ZoneId> zoneOf(String id) {
-    try {
-      return Optional.of(id.isEmpty() ? ZoneOffset.UTC : zones.computeIfAbsent(id, ZoneId::of));
-    } catch (DateTimeException noSuchZone) {
-      return Optional.empty();
-    }
-  }
-
   /** Says that it has every change that was made before a time, by the log's clock. */
   public void freshAt(long timeMs) {
     freshMs = timeMs;
   }
 
   boolean isStale(long nowMs) {
-    return freshMs < nowMs - STALE_MS;
+    return freshMs < nowMs - STALE_MS || !doubts.isEmpty();
+  }
+
+  /** What the rows said before this time is not known. */
+  long doubtedUntilMs() {
+    return doubtedUntilMs;
+  }
+
+  int badRows() {
+    return badRows.get();
+  }
+
+  /** How many records, or stretches of lost ones, are of unknown groups. */
+  int namelessRows() {
+    return nameless.size();
   }
 
   /** It differs after any change, and between any two tables. */
@@ -151,25 +208,21 @@ public final class BudgetTable {
   }
 
   Optional<Allotment> find(GroupKeyValues group) {
-    return Optional.ofNullable(claimsByGroup.get(group)).map(claims -> claims.get(0));
+    return Optional.ofNullable(rows.get(group));
   }
 
   boolean isPresent(Allotment row) {
-    return find(row.group()).equals(Optional.of(row));
+    return row.equals(rows.get(row.group()));
   }
 
   /** In the order of their groups. The filter's positions are those of the budget's {@code by}. */
   public List<Allotment> select(GroupFilter filter) {
     Collection<String> named = groupFields.size() == 1 ? filter.allowedAt(0).orElse(null) : null;
-    Stream<List<Allotment>> claims =
+    Stream<Allotment> some =
         named == null
-            ? claimsByGroup.values().stream()
-            : named.stream().map(value -> claimsByGroup.get(new GroupKeyValues(value)));
-    return claims
-        .filter(Objects::nonNull)
-        .map(all -> all.get(0))
-        .filter(row -> filter.test(row.group()))
-        .toList();
+            ? rows.values().stream()
+            : named.stream().map(value -> rows.get(new GroupKeyValues(value)));
+    return some.filter(Objects::nonNull).filter(row -> filter.test(row.group())).toList();
   }
 
   /** The rows that have changed since the last call. The first call gives none. */

@@ -10,7 +10,6 @@ import dev.weir.query.table.FollowedTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,9 +36,16 @@ public final class Budgets implements AutoCloseable {
   }
 
   /** The same name, columns and group fields make the same rows. */
-  private record Key(Budget budget, List<Field> fields) {}
+  private record Key(Budget budget, List<Field> fields) {
+    BudgetTable newTable() {
+      return new BudgetTable(budget, fields);
+    }
+  }
 
   private record Current(Budget budget, Feed feed, long definedMs) {}
+
+  /** The rows that older versions listed are taken to be too old for any period that is judged. */
+  private static final int VERSIONS_REPLAYED = 16;
 
   private final ResultStore store;
   private final Follower follower;
@@ -67,15 +73,21 @@ public final class Budgets implements AutoCloseable {
       for (int version : versions) {
         Job its = jobOf(version);
         for (Budget budget : its.budgets()) {
-          feeds.computeIfAbsent(keyOf(its, budget), key -> open(its, key));
-          old.remove(keyOf(its, budget));
+          Key key = keyOf(its, budget);
+          FollowedTable.ofBudget(its, budget)
+              .ifPresent(
+                  topic ->
+                      feeds.computeIfAbsent(key, any -> follower.follow(topic, key::newTable)));
+          old.remove(key);
         }
       }
       old.keySet().forEach(key -> feeds.remove(key).close());
       byName = new HashMap<>();
       for (Budget budget : job.budgets()) {
-        Feed feed = feeds.get(keyOf(job, budget));
-        byName.put(budget.name(), new Current(budget, feed, definedMs(budget, current)));
+        int first = firstVersionOf(budget, current);
+        Key key = keyOf(job, budget);
+        Feed feed = feeds.containsKey(key) ? feeds.get(key) : listed(key, first, current);
+        byName.put(budget.name(), new Current(budget, feed, store.versions().firstWindowMs(first)));
       }
     }
     return job == null ? List.of() : job.budgets();
@@ -89,26 +101,33 @@ public final class Budgets implements AutoCloseable {
     return new Key(budget, BudgetView.fieldsOf(job, budget));
   }
 
-  private long definedMs(Budget budget, int current) {
+  /** Since which version the job has had a budget, whichever rows it listed for it. */
+  private int firstVersionOf(Budget budget, int current) {
     int first = current;
-    while (first > 1 && jobOf(first - 1).budgets().contains(budget)) {
+    while (first > 1 && likeIn(first - 1, budget).isPresent()) {
       first--;
     }
-    return store.versions().firstWindowMs(first);
+    return first;
   }
 
-  private Feed open(Job its, Key key) {
-    Optional<FollowedTable> topic = FollowedTable.ofBudget(its, key.budget);
-    if (topic.isPresent()) {
-      return follower.follow(topic.get(), () -> new BudgetTable(key.budget, key.fields));
+  private Optional<Budget> likeIn(int version, Budget budget) {
+    return jobOf(version).budgets().stream()
+        .filter(its -> its.withoutRows().equals(budget.withoutRows()))
+        .findAny();
+  }
+
+  /** A table whose rows are in the job, so that each version is a change to it. */
+  private Feed listed(Key key, int first, int current) {
+    BudgetTable table = key.newTable();
+    for (int version = Math.max(first, current - VERSIONS_REPLAYED);
+        version <= current;
+        version++) {
+      table.list(
+          likeIn(version, key.budget).orElseThrow().table().cells(),
+          store.versions().firstWindowMs(version));
     }
-    BudgetTable fixed = new BudgetTable(key.budget, key.fields);
-    for (List<Object> row : key.budget.table().rows()) {
-      List<String> cells = row.stream().map(cell -> Objects.toString(cell, null)).toList();
-      fixed.put(new Object(), cells, column -> false, 0);
-    }
-    fixed.freshAt(Long.MAX_VALUE);
-    return () -> Optional.of(fixed);
+    table.freshAt(Long.MAX_VALUE);
+    return () -> Optional.of(table);
   }
 
   /**
@@ -127,7 +146,7 @@ public final class Budgets implements AutoCloseable {
     long revision = store.revisionOfWholeWindows();
     long toMs = store.latestEndMs(query).orElseGet(() -> store.versions().firstPositionMs(query));
     return Optional.of(
-        new BudgetView(store, job, its.budget, table, its.definedMs, toMs, revision));
+        new BudgetView(store, job, its.budget, table, its.definedMs, toMs, revision, true));
   }
 
   private static UnanswerableException unread(Budget.Table table) {

@@ -28,6 +28,8 @@ public enum HoldReason {
   CLIPPED_BY_CHANGE,
   /** Totals do not reach back to the period's start. */
   TOO_OLD,
+  /** The total needs more memory than this gateway has. */
+  TOO_LARGE,
   /** The total has no pace for another reason, such as a change of its measure. */
   UNBOUNDED,
   /** The row's limit, zone or start is missing or illegal. */

@@ -20,9 +20,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Asks the store's totals what some groups have spent, each in its own period. Those whose periods
@@ -45,16 +47,26 @@ final class SpendingAdder {
   /** A sum of fewer units than this is exact, whatever its scale. */
   private static final double ROUNDED_FROM = 0x1p49;
 
+  /** For so long it reads old rows itself. Then its caller does, so that others get a turn. */
+  private static final long READING_NANOS = 2_000_000_000L;
+
+  /** The reads of one span may evict each other's rows for ever. */
+  private static final int MOST_READS = 8;
+
   private static final ServedBound NOTHING = new ServedBound(0, 0, 0);
 
   private record Range(long fromMs, long toMs) {}
 
   private record Amount(ServedBound bound, double pace) {}
 
+  /** A range with what covers it, which stays whole whatever the store evicts meanwhile. */
+  private record Span(Range range, RangeContributions pieces) {}
+
   private record Cover(Range around, Range within, boolean clipped) {}
 
   private final ResultStore store;
   private final Budget budget;
+  private final BudgetTable table;
   private final Query query;
   private final int[] by;
   private final boolean leads;
@@ -64,11 +76,20 @@ final class SpendingAdder {
   private final boolean alone;
   private final long firstMs;
   private final long resultHorizonMs;
+  private final GroupFilter everyGroup;
+  private final long beganNanos = System.nanoTime();
 
-  /** It counts the windows that end by {@code toMs}. */
+  /** It counts the windows that end by {@code toMs}, and hides nothing. */
   SpendingAdder(BudgetView view, boolean alone) {
+    this(view, alone, GroupFilter.ALL);
+  }
+
+  /** The filter picks every group, and says what totals hide. */
+  SpendingAdder(BudgetView view, boolean alone, GroupFilter everyGroup) {
+    this.everyGroup = everyGroup;
     store = view.store();
     budget = view.budget();
+    table = view.table();
     query = view.query();
     by = view.positions();
     toMs = view.toMs();
@@ -95,6 +116,21 @@ final class SpendingAdder {
 
   /** In the order of the rows. It throws {@link UnanswerableException} as totals do. */
   List<Spending> add(List<Allotment> rows, Function<Allotment, BudgetPeriod> periodOf) {
+    List<Spending> all = new ArrayList<>(addAsSpelt(rows, periodOf));
+    RespeltGroups others = RespeltGroups.of(rows, table);
+    List<Spending> theirs = addAsSpelt(others.rows(), periodOf);
+    for (int nth = 0; nth < theirs.size(); nth++) {
+      int at = others.places().get(nth);
+      // What a total allows for groups that were never seen, it allows once for all spellings.
+      if (theirs.get(nth).spent().estimate() > 0) {
+        all.set(at, all.get(at).plus(theirs.get(nth)));
+      }
+    }
+    return all;
+  }
+
+  private List<Spending> addAsSpelt(
+      List<Allotment> rows, Function<Allotment, BudgetPeriod> periodOf) {
     Spending[] all = new Spending[rows.size()];
     for (long grainMs : GRAINS_MS) {
       Map<BudgetPeriod, Cover> covers = new HashMap<>();
@@ -168,19 +204,52 @@ final class SpendingAdder {
   /** Empty if totals do not reach back that far in so fine a grain. */
   private List<Spending> add(
       Cover cover, List<Allotment> rows, Function<Allotment, BudgetPeriod> periodOf) {
-    RangeContributions span;
-    Amount[] around;
-    Amount[] within;
+    Span around;
+    Span within;
     try {
-      span = spanOf(cover.around);
-      around = amountsOf(cover.around, rows);
-      within = cover.within.equals(cover.around) ? around : amountsOf(cover.within, rows);
+      around = spanOf(cover.around);
+      within = cover.within.equals(cover.around) ? around : spanOf(cover.within);
     } catch (UnanswerableException e) {
-      if (e.why() != UnanswerableException.Why.CATCHING_UP) {
+      if (e.why() == UnanswerableException.Why.FORGOTTEN) {
         return List.of();
       }
       throw e;
     }
+    return inPartsThatFit(
+        rows,
+        some -> add(cover, around, within, some, periodOf),
+        row -> Spending.unknown(periodOf.apply(row), HoldReason.TOO_LARGE));
+  }
+
+  /** Halves some rows until each part's totals fit in memory. */
+  private static <T> List<T> inPartsThatFit(
+      List<Allotment> rows,
+      Function<List<Allotment>, List<T>> work,
+      Function<Allotment, T> ofUnfit) {
+    try {
+      return work.apply(rows);
+    } catch (UnanswerableException e) {
+      if (e.why() != UnanswerableException.Why.TOO_LARGE) {
+        throw e;
+      }
+    }
+    int half = rows.size() / 2;
+    return half == 0
+        ? rows.stream().map(ofUnfit).toList()
+        : Stream.of(rows.subList(0, half), rows.subList(half, rows.size()))
+            .flatMap(part -> inPartsThatFit(part, work, ofUnfit).stream())
+            .toList();
+  }
+
+  private List<Spending> add(
+      Cover cover,
+      Span outer,
+      Span inner,
+      List<Allotment> rows,
+      Function<Allotment, BudgetPeriod> periodOf) {
+    RangeContributions span = outer.pieces;
+    Amount[] around = amountsOf(outer, rows);
+    Amount[] within = inner.equals(outer) ? around : amountsOf(inner, rows);
     boolean lacksItsStart = cover.clipped && store.versions().beganWithAChange(query);
     boolean isUncounted = span.counts().uncounted() > 0 || span.unusedSoFar().isUncounted();
     List<HoldReason> doubts =
@@ -203,8 +272,21 @@ final class SpendingAdder {
     return all;
   }
 
-  private RangeContributions spanOf(Range range) {
-    return store.totals().span(query, range.fromMs, range.toMs);
+  /** A read that is refused throws as totals do, so that a coarser range is tried. */
+  private Span spanOf(Range range) {
+    for (int reads = 0; ; reads++) {
+      try {
+        return new Span(range, store.totals().span(query, range.fromMs, range.toMs));
+      } catch (UnanswerableException e) {
+        if (!alone || reads == MOST_READS || System.nanoTime() - beganNanos > READING_NANOS) {
+          throw e;
+        }
+        Optional<UnanswerableException> refusal = e.read();
+        if (refusal.isPresent()) {
+          throw refusal.get();
+        }
+      }
+    }
   }
 
   /**
@@ -212,21 +294,22 @@ final class SpendingAdder {
    * times as quick. That is so if all windows are exact and alike, a group with no rows has exactly
    * nothing, and the group has no late or invalid events of its own.
    */
-  private Amount[] amountsOf(Range range, List<Allotment> rows) {
-    RangeContributions span = spanOf(range);
+  private Amount[] amountsOf(Span covered, List<Allotment> rows) {
+    RangeContributions span = covered.pieces;
     Amount ofAbsent =
         amountOf(
             span.running(filterOf(List.of()).and(0, List.of()), by)
                 .withoutRows(rows.get(0).group()));
     Amount[] all = new Amount[rows.size()];
-    if (leads
-        && span.counts().areAllExact()
+    if (span.counts().areAllExact()
         && ofAbsent.equals(new Amount(NOTHING, 0))
-        && store.versions().isUniform(query, range.fromMs, range.toMs)) {
+        && store.versions().isUniform(query, covered.range.fromMs, covered.range.toMs)) {
       Set<GroupKeyValues> lacking = span.keysLackingEvents(by);
-      double[] sums = estimatesOf(span, rows);
+      double[] sums = estimatesAsSpelt(span, rows);
       for (int at = 0; at < all.length; at++) {
-        double sum = sums[at];
+        // A scan scales its sums in binary, where 3 tenths are not 0.3.
+        double sum =
+            leads ? sums[at] : measure.factor().apply(Math.rint(sums[at] / measure.scale()), 1);
         boolean isPlain =
             sum < ROUNDED_FROM * measure.scale() && !lacking.contains(rows.get(at).group());
         all[at] = isPlain ? new Amount(new ServedBound(sum, sum, sum), sum) : null;
@@ -266,9 +349,8 @@ final class SpendingAdder {
         total.pace().getOrDefault(budget.measure(), Double.POSITIVE_INFINITY));
   }
 
-  /** It hides what a breakdown leaves unlisted, as a total of one group does from anybody. */
   private GroupFilter filterOf(List<Allotment> rows) {
-    GroupFilter filter = GroupFilter.ALL.hidingUnlisted();
+    GroupFilter filter = everyGroup;
     for (int index = 0; index < by.length; index++) {
       int at = index;
       filter = filter.and(by[at], rows.stream().map(row -> row.group().value(at)).toList());
@@ -280,18 +362,37 @@ final class SpendingAdder {
   double[] ratesOf(List<Allotment> rows, long recentMs) {
     Range recent = range(roundDown(Math.max(store.movedMs(), toMs - recentMs)), toMs);
     double seconds = (double) Math.max(1, toMs - recent.fromMs) / 1000;
-    return Arrays.stream(estimatesOf(spanOf(recent), rows)).map(spent -> spent / seconds).toArray();
+    return Arrays.stream(estimatesOf(spanOf(recent).pieces, rows))
+        .map(spent -> spent / seconds)
+        .toArray();
   }
 
   double[] estimatesOf(RangeContributions span, List<Allotment> rows) {
+    double[] all = estimatesAsSpelt(span, rows);
+    RespeltGroups others = RespeltGroups.of(rows, table);
+    if (!others.rows().isEmpty()) {
+      double[] theirs = estimatesAsSpelt(span, others.rows());
+      IntStream.range(0, theirs.length)
+          .forEach(nth -> all[others.places().get(nth)] += theirs[nth]);
+    }
+    return all;
+  }
+
+  private double[] estimatesAsSpelt(RangeContributions span, List<Allotment> rows) {
     if (leads) {
       return span.estimatesOf(measure, rows.stream().map(row -> row.name).toList());
     }
+    return inPartsThatFit(rows, some -> scanForEstimates(span, some), row -> Double.NaN).stream()
+        .mapToDouble(Double::doubleValue)
+        .toArray();
+  }
+
+  private List<Double> scanForEstimates(RangeContributions span, List<Allotment> rows) {
     KeyEstimates estimates = store.totals().estimates(span, filterOf(rows), by, column, alone);
     Map<GroupKeyValues, Double> byGroup = new HashMap<>();
     IntStream.range(0, estimates.size())
         .filter(key -> estimates.estimate(key) > 0)
         .forEach(key -> byGroup.put(estimates.key(key), estimates.estimate(key)));
-    return rows.stream().mapToDouble(row -> byGroup.getOrDefault(row.group(), 0.0)).toArray();
+    return rows.stream().map(row -> byGroup.getOrDefault(row.group(), 0.0)).toList();
   }
 }

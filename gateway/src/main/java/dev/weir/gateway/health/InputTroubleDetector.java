@@ -45,6 +45,7 @@ public final class InputTroubleDetector {
             trouble ->
                 troubles.stream().map(Trouble::headline).noneMatch(trouble.headline()::equals))
         .forEachOrdered(troubles::add);
+    troubles.addAll(BudgetTroubleDetector.of(job, findings));
     return troubles;
   }
 

@@ -11,13 +11,13 @@ import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.UnanswerableException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A stream of a budget's rows: first all, and then those that differ from what it last sent. It
@@ -47,7 +47,7 @@ final class BudgetSubscriber extends SseSubscriber {
   private final Map<GroupKeyValues, Standing> sent = new HashMap<>();
   private BudgetView view;
   private Deque<List<Allotment>> steps;
-  private List<Standing> removed;
+  private final Deque<Standing> unsent = new ArrayDeque<>();
   private int groups;
   private boolean owesEvent;
 
@@ -115,20 +115,23 @@ final class BudgetSubscriber extends SseSubscriber {
       List<Allotment> rows = view.table().select(filter);
       Map<GroupKeyValues, Standing> gone = new HashMap<>(sent);
       rows.forEach(row -> gone.remove(row.group()));
-      removed = gone.values().stream().map(Standing::removed).toList();
+      gone.values().forEach(row -> unsent.add(row.removed()));
+      gone.keySet().forEach(sent::remove);
       groups = rows.size();
       steps = new ArrayDeque<>(view.inSteps(rows));
     }
-    List<Standing> some = steps.isEmpty() ? List.of() : view.standingsOf(steps.element(), alone);
+    boolean hasRoom = unsent.size() < BudgetView.ROWS_PER_STEP && !steps.isEmpty();
+    List<Standing> some = hasRoom ? view.standingsOf(steps.element(), alone) : List.of();
     BudgetsApi.Answer all = api.answer(view, groups, some, Optional.empty());
-    steps.poll();
-    List<Standing> changed = new ArrayList<>(removed);
-    removed.forEach(row -> sent.remove(row.group()));
-    removed = List.of();
-    all.rows().stream()
-        .filter(row -> !row.equals(sent.put(row.group(), row)))
-        .forEach(changed::add);
-    boolean isLast = steps.isEmpty();
+    if (hasRoom) {
+      steps.remove();
+    }
+    all.rows().stream().filter(row -> !row.equals(sent.put(row.group(), row))).forEach(unsent::add);
+    List<Standing> changed =
+        Stream.generate(unsent::remove)
+            .limit(Math.min(unsent.size(), BudgetView.ROWS_PER_STEP))
+            .toList();
+    boolean isLast = steps.isEmpty() && unsent.isEmpty();
     owesEvent |= !changed.isEmpty();
     var answer = new BudgetsApi.Answer(view, all.staleness(), groups, changed, Optional.empty());
     view = isLast ? null : view;

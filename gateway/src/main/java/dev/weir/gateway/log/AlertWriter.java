@@ -65,7 +65,7 @@ final class AlertWriter implements RetryingThread.Work {
     sink =
         RecordSink.of(
                 record -> {
-                  outbox.noteWritten(record.value());
+                  outbox.noteWritten(record.value(), record.timestamp());
                   position = record.offset() + 1;
                   putOffClaim();
                 })
@@ -130,7 +130,12 @@ final class AlertWriter implements RetryingThread.Work {
     reader.stepTo(partition, KafkaFutures.await(sent.get(0)).offset(), sink);
     if (outbox.areAllNews(alerts)) {
       writer.commit();
-      records.forEach(record -> outbox.noteWritten(record.value()));
+      for (int at = 0; at < records.size(); at++) {
+        // An alert comes after the cut that it tells of, even if this broker's clock is slow.
+        long stampMs =
+            Math.max(KafkaFutures.await(sent.get(at)).timestamp(), alerts.get(at).cutFromMs());
+        outbox.noteWritten(records.get(at).value(), stampMs);
+      }
     } else {
       writer.abort();
     }

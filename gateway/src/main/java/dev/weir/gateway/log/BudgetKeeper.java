@@ -1,9 +1,11 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.job.Budget;
-import dev.weir.gateway.budget.AlertJudge;
+import dev.weir.engine.InputFindings.UnjudgedBudget;
+import dev.weir.engine.job.JobHistory;
 import dev.weir.gateway.budget.AlertOutbox;
 import dev.weir.gateway.budget.BudgetView;
+import dev.weir.gateway.budget.BudgetWatch;
 import dev.weir.gateway.budget.Budgets;
 import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ResultStore;
@@ -11,13 +13,12 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.BatchFollower;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Runs a job's budgets on Kafka: it follows their tables, and has their alerts judged and written.
@@ -27,7 +28,9 @@ public final class BudgetKeeper implements AutoCloseable {
   private static final long LOOK_EVERY_MS = 250;
   private static final long FORGET_EVERY_MS = 3_600_000;
 
+  private final ResultStore store;
   private final Budgets budgets;
+  private final BudgetWatch watch;
   private final BooleanSupplier current;
   private final LongSupplier clock;
   private final AlertOutbox outbox = new AlertOutbox();
@@ -37,9 +40,8 @@ public final class BudgetKeeper implements AutoCloseable {
   private final RetryingThread writing;
 
   // Owned by the thread that judges.
-  private final Map<String, AlertJudge> judges = new HashMap<>();
   private boolean isWriting;
-  private long forgetsAtMs;
+  private long forgetsAtMs = Long.MIN_VALUE;
 
   /**
    * Starts nothing yet.
@@ -50,18 +52,21 @@ public final class BudgetKeeper implements AutoCloseable {
   public BudgetKeeper(
       KafkaSettings kafka,
       ResultStore store,
-      String jobId,
+      Supplier<JobHistory> job,
       BooleanSupplier current,
       LongSupplier clock,
       Runnable onChange) {
+    this.store = store;
     this.current = current;
     this.clock = clock;
     budgets =
         new Budgets(
-            store, (topic, empty) -> new BudgetTableFollower(kafka, topic, empty, clock, onChange));
+            store,
+            (topic, empty) -> new BudgetTableFollower(kafka, topic, empty, job, clock, onChange));
+    watch = new BudgetWatch(budgets, outbox::offer);
     var topics = new TopicNames(store.job().namespace());
     var failures = RepeatedFailure.tolerated("Alerts cannot be written to " + topics.alerts());
-    var writer = new AlertWriter(kafka, topics, jobId, outbox, failures);
+    var writer = new AlertWriter(kafka, topics, job.get().first().id(), outbox, failures);
     writing = new RetryingThread("weir-alerts", failures, RetryingThread.undying(writer));
   }
 
@@ -83,45 +88,37 @@ public final class BudgetKeeper implements AutoCloseable {
     return outbox.size();
   }
 
+  public List<UnjudgedBudget> unjudged() {
+    return watch.findings();
+  }
+
   private void judge() throws InterruptedException {
     while (true) {
       news.drainPermits();
-      List<String> names =
-          budgets.all().stream()
-              .filter(each -> !each.notifyAt().isEmpty())
-              .map(Budget::name)
-              .toList();
-      judges.keySet().retainAll(names);
-      boolean hasMore = false;
-      for (String name : current.getAsBoolean() ? names : List.<String>of()) {
-        hasMore |= step(name);
-      }
+      List<Budget> all = budgets.all();
+      boolean hasMore =
+          current.getAsBoolean() && watch.step(clock.getAsLong(), BatchFollower.nowMs());
       // A gateway that is still finding its feet would only delay the alerts of one that is not.
-      if (!isWriting && judges.values().stream().anyMatch(AlertJudge::hasSwept)) {
+      if (!isWriting && watch.canAlert()) {
         isWriting = true;
         writing.start();
+      }
+      if (isWriting && BatchFollower.nowMs() >= forgetsAtMs) {
+        forgetsAtMs = BatchFollower.nowMs() + FORGET_EVERY_MS;
+        all.stream()
+            .mapToLong(this::latestEndMs)
+            .min()
+            .ifPresent(toMs -> outbox.forgetBefore(toMs - store.horizonMs()));
       }
       var unused = news.tryAcquire(hasMore ? 0 : LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private boolean step(String name) {
+  private long latestEndMs(Budget budget) {
     try {
-      BudgetView view = budgets.view(name).orElse(null);
-      if (view == null
-          || view.budget().notifyAt().isEmpty()
-          || view.hasStaleTable(clock.getAsLong())) {
-        return false;
-      }
-      if (view.toMs() >= forgetsAtMs) {
-        forgetsAtMs = view.toMs() + FORGET_EVERY_MS;
-        outbox.forgetBefore(view.toMs() - view.store().horizonMs());
-      }
-      return judges
-          .computeIfAbsent(name, any -> new AlertJudge(outbox::offer))
-          .step(view, BatchFollower.nowMs());
+      return budgets.view(budget.name()).map(BudgetView::toMs).orElse(0L);
     } catch (UnanswerableException notYet) {
-      return notYet.read().isEmpty();
+      return 0;
     }
   }
 

@@ -5,7 +5,9 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.BlockingBatchFetcher;
 import dev.weir.kafka.probe.TopicEnds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,14 +18,15 @@ final class HiddenChanges implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private record Hidden(long offset, long foundMs) {}
-
   private final KafkaSettings kafka;
   private final String topic;
 
-  // By partition: the first such change, and how far it has been looked for.
-  private final Map<Integer, Hidden> firsts = new HashMap<>();
+  // By partition: the end of the last such change, and how far they have been looked for.
+  private final Map<Integer, Long> foundTo = new HashMap<>();
   private final Map<Integer, Long> searchedTo = new HashMap<>();
+
+  /** Null before the first. */
+  private TopicEnds last;
 
   /** Null until a transaction is open. */
   private BlockingBatchFetcher fetcher;
@@ -33,19 +36,30 @@ final class HiddenChanges implements AutoCloseable {
     this.topic = topic;
   }
 
-  /** Until when a reader that has reached some ends has every change, given when it asked. */
-  long freshMs(TopicEnds ends, long askedMs) {
-    firsts.entrySet().removeIf(each -> each.getValue().offset < ends.offsets().get(each.getKey()));
-    for (int partition = 0; partition < ends.offsets().size(); partition++) {
-      long from = Math.max(ends.offsets().get(partition), searchedTo.getOrDefault(partition, 0L));
-      if (!firsts.containsKey(partition) && from < ends.written().get(partition)) {
-        search(partition, from, ends.written().get(partition), askedMs);
-      }
+  /** By partition, how far a reader must come to have every committed change. */
+  List<Long> committedEnds(TopicEnds ends) {
+    // A new leader, or a new topic of the same name, may lack what was found.
+    if (last != null
+        && !(last.topicId().equals(ends.topicId()) && last.leaders().equals(ends.leaders()))) {
+      close();
+      foundTo.clear();
+      searchedTo.clear();
     }
-    return firsts.values().stream().mapToLong(Hidden::foundMs).min().orElse(askedMs);
+    last = ends;
+    List<Long> committed = new ArrayList<>();
+    for (int partition = 0; partition < ends.offsets().size(); partition++) {
+      long stable = ends.offsets().get(partition);
+      long written = ends.written().get(partition);
+      long from = Math.max(stable, searchedTo.getOrDefault(partition, 0L));
+      if (from < written) {
+        search(partition, from, written);
+      }
+      committed.add(Math.max(stable, Math.min(written, foundTo.getOrDefault(partition, 0L))));
+    }
+    return committed;
   }
 
-  private void search(int partition, long from, long to, long askedMs) {
+  private void search(int partition, long from, long to) {
     if (fetcher == null) {
       fetcher = BlockingBatchFetcher.ofUncommitted(kafka, InputPartitions.of(topic));
     }
@@ -56,16 +70,17 @@ final class HiddenChanges implements AutoCloseable {
         PATIENCE,
         batch -> {
           if (batch.isMarker() ? !batch.isAbortMarker() : !batch.isTransactional()) {
-            firsts.putIfAbsent(partition, new Hidden(batch.baseOffset(), askedMs));
+            foundTo.put(partition, batch.baseOffset() + 1);
           }
         });
-    searchedTo.put(partition, firsts.containsKey(partition) ? firsts.get(partition).offset : to);
+    searchedTo.put(partition, to);
   }
 
   @Override
   public void close() {
     if (fetcher != null) {
       fetcher.close();
+      fetcher = null;
     }
   }
 }

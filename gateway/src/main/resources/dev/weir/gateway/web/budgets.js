@@ -30,6 +30,7 @@ const HOLDS = {
   clipped_by_change: 'its spend is unknown since the job was changed',
   unbounded: 'its spend has no upper limit',
   too_old: 'totals do not reach back to its start',
+  too_large: 'its total does not fit in the gateway',
   bad_row: 'its row in the table is not valid',
 };
 

@@ -101,7 +101,7 @@ class BudgetsIT {
       admin.createTopics(List.of(table)).all().get();
       send(producer, limits, "a", "{\"most\":100}");
       int port = FreePorts.free();
-      site.startNodeOn(port);
+      ChildProcess node = site.startNodeOn(port);
       hung.initTransactions();
       hung.beginTransaction();
       send(hung, limits, "b", "{\"most\":900}");
@@ -109,6 +109,16 @@ class BudgetsIT {
 
       send(producer, limits, "a", "{\"most\":7}");
       awaitRows(port, "\"limit\":100", "stale_table");
+
+      node.kill();
+      site.startNodeOn(port);
+      assertThat(awaitRows(port, "\"limit\":100")).contains("stale_table");
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(get(port, "/metrics"))
+                      .contains("weir_gateway_budgets_unjudged 1", "subject=\"budget all\""));
 
       hung.abortTransaction();
       awaitRows(port, "\"limit\":7", "\"safe\":true");
@@ -144,13 +154,16 @@ class BudgetsIT {
   }
 
   private String awaitRows(int port, String... parts) {
-    var request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/api/budgets/all")).build();
     return await()
         .atMost(Site.PATIENCE)
         .ignoreExceptions()
         .until(
-            () -> http.send(request, HttpResponse.BodyHandlers.ofString()).body(),
+            () -> get(port, "/api/budgets/all"),
             text -> List.of(parts).stream().allMatch(text::contains));
+  }
+
+  private String get(int port, String path) throws Exception {
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
+    return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
   }
 }

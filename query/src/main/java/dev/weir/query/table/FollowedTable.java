@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  *
  * @param namespace the job's
  * @param keyColumns the columns by which the join finds a row; none until the table is joined
+ * @param isOfBudget whether it is a budget's, for which a change holds from when it was made, and
+ *     not from some later pane. It then has a history of its own, which only gateways keep.
  */
 public record FollowedTable(
     String namespace,
@@ -29,7 +31,8 @@ public record FollowedTable(
     String topic,
     Encoding encoding,
     List<Field> columns,
-    List<Integer> keyColumns) {
+    List<Integer> keyColumns,
+    boolean isOfBudget) {
 
   /** Those that a job's queries join. */
   public static List<FollowedTable> of(Job job) {
@@ -48,10 +51,11 @@ public record FollowedTable(
                     topic,
                     its.encoding(),
                     its.columns(),
-                    budget.by()));
+                    budget.by(),
+                    /* isOfBudget= */ true));
   }
 
-  /** Those that a job's queries join, and those of its budgets, which have no history. */
+  /** Those that a job's queries join, and those of its budgets. */
   public static List<FollowedTable> readBy(Job job) {
     return Stream.concat(
             of(job).stream(), job.budgets().stream().flatMap(each -> ofBudget(job, each).stream()))
@@ -95,7 +99,13 @@ public record FollowedTable(
 
   public FollowedTable by(List<Integer> otherKeyColumns) {
     return new FollowedTable(
-        namespace, name, topic, encoding, columns, List.copyOf(otherKeyColumns));
+        namespace,
+        name,
+        topic,
+        encoding,
+        columns,
+        List.copyOf(otherKeyColumns),
+        /* isOfBudget= */ false);
   }
 
   /**
@@ -111,7 +121,7 @@ public record FollowedTable(
                 encoding.message().orElse(""),
                 keyColumns,
                 columns.stream().map(FollowedTable::meaning).collect(joining(";")))
-            .toString();
+            + (isOfBudget ? " of a budget" : "");
     return UUID.nameUUIDFromBytes(meaning.getBytes(UTF_8)).toString().substring(24);
   }
 

@@ -72,11 +72,13 @@ public final class RowParser {
           "the table was truncated. Write a tombstone for each of its old rows, and then for this key";
       return new RowChange(TRUNCATION_KEY.getBytes(UTF_8), lostOfEveryJoinKey(), fromMs);
     }
-    byte[] row =
-        RowCells.spell(
-            problem == null
-                ? cellsRead(key)
-                : cellsUnread(key, key == null ? null : rowOf.apply(key)));
+    Object[] cells = wasUnreadable ? null : cellsRead(key);
+    // A budget's group keeps a bad row, since with none it would have no gauge and hold no bot.
+    if (cells == null || (table.isOfBudget() && lacksJoinKey(cells))) {
+      byte[] known = key == null ? null : rowOf.apply(key);
+      cells = cells == null || known != null ? cellsUnread(key, known) : cells;
+    }
+    byte[] row = RowCells.spell(cells);
     problem = reader.isDeletion() ? null : problem;
     var change =
         new RowChange(key == null ? keyOf(row) : key, reader.isDeletion() ? null : row, fromMs);
@@ -96,6 +98,10 @@ public final class RowParser {
       cells[column] = judge(column, isInKey ? reader.inKey(key, column) : reader.member(column));
     }
     return cells;
+  }
+
+  private boolean lacksJoinKey(Object[] cells) {
+    return table.keyColumns().stream().anyMatch(column -> RowCells.BAD.equals(cells[column]));
   }
 
   /** All are bad, but for the join key if a known row or the record's key gives that. */

@@ -3,6 +3,7 @@ package dev.weir.query.table;
 import dev.weir.query.table.TableStep.Chapter;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,7 @@ public final class TableHistory {
   private long lastOffset = TableStep.NO_OFFSET;
   private volatile SourceReach source = SourceReach.NOTHING;
   private boolean hasEnded;
+  private Consumer<RowChange> listener = change -> {};
 
   // The chapter that is not yet whole, if there is one.
   private TableRows growing;
@@ -45,6 +47,11 @@ public final class TableHistory {
     this.table = table;
     this.startOffset = startOffset;
     this.staysInChapter = staysInChapter;
+  }
+
+  /** From now on it tells a listener of each change to its {@link #rows}, on its owner's thread. */
+  public void reportTo(Consumer<RowChange> onChange) {
+    listener = onChange;
   }
 
   public void take(long offset, TableStep step) {
@@ -62,10 +69,10 @@ public final class TableHistory {
       growingOffset = offset;
     }
     if (current != null) {
-      current.rows.apply(step.changes());
+      current.rows.apply(step.changes(), listener);
     }
     if (growing != null) {
-      growing.apply(step.changes());
+      growing.apply(step.changes(), current == null ? listener : change -> {});
     }
     if (step.completesFromMs() != TableStep.NEVER) {
       hasEnded = growing == null;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,20 +126,30 @@ public final class TableRows {
   }
 
   public void apply(List<RowChange> changes) {
+    apply(changes, change -> {});
+  }
+
+  /** The same, with a listener to those that make a difference. */
+  void apply(List<RowChange> changes, Consumer<RowChange> listener) {
     long stamp = lock.writeLock();
     try {
-      changes.forEach(this::apply);
+      for (RowChange change : changes) {
+        if (apply(change)) {
+          listener.accept(change);
+        }
+      }
     } finally {
       lock.unlockWrite(stamp);
     }
   }
 
-  private void apply(RowChange change) {
+  /** False if it changes nothing. */
+  private boolean apply(RowChange change) {
     int current = currentOf(change.recordKey());
     byte[] before = current == NONE ? null : cellsOf(current);
     byte[] after = change.cells();
     if (Arrays.equals(before, after)) {
-      return;
+      return false;
     }
     count(before, -1);
     count(after, 1);
@@ -152,10 +163,11 @@ public final class TableRows {
     int joinKey = after == null ? NONE : number(joinKeyOf(after));
     if (current != NONE
         && after != null
-        && fromMs[current] == sinceMs
+        && (fromMs[current] == sinceMs || table.isOfBudget())
         && newestOfJoinKey[joinKey] - 1 == current) {
       write(current, after); // No pane has seen what it held.
-      return;
+      fromMs[current] = sinceMs;
+      return true;
     }
     if (current != NONE) {
       toMs[current] = sinceMs;
@@ -163,6 +175,7 @@ public final class TableRows {
     if (after != null) {
       write(addVersion(recordKey, joinKey, sinceMs), after);
     }
+    return true;
   }
 
   private byte[] joinKeyOf(byte[] row) {
