@@ -44,4 +44,3 @@ In the last case the peer needed over its 5 s, so the answer had no upper bounds
 - Send the accumulators, so that luck adds in squares, and sketches, so that percentiles and distinct counts add.
 - For a large top-N, send estimates first, and bounds only for the leaders, as `Ranking.byEstimates` does within one region.
 - Streams and alerts over all regions. Until then a bot must poll.
-- While a peer is frozen each request waits 5 s, and one caller can fill the room for waiting requests. A breaker would mend both.

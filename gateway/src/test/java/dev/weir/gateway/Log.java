@@ -1,5 +1,6 @@
 package dev.weir.gateway;
 
+import dev.weir.core.arrival.edge.CutDoubt;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.LateCounterPlan;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -248,6 +250,25 @@ public final class Log {
               "reasons",
               List.of(reasons)));
       return this;
+    }
+
+    /**
+     * Keeps what it has so far as the values between its cuts, and lets each spend be up to so
+     * much.
+     */
+    public Draft besideUncertainCut(long mostSpend) {
+      List<String> reasons = List.of("uncertain_cut");
+      rows.replaceAll(
+          row -> {
+            Map<Object, Object> measures = new HashMap<>((Map<?, ?>) row.get("measures"));
+            measures.put("spend", bound(0, 0, mostSpend));
+            Map<String, Object> wide = new LinkedHashMap<>(row);
+            wide.putAll(Map.of("measures", measures, "reasons", reasons));
+            wide.put("as_cut", row); // It comes last.
+            return wide;
+          });
+      with("start_doubt", CutDoubt.NONE).with("end_doubt", new CutDoubt(3, 20));
+      return with("rows", rows.size()).with("as_cut", Map.copyOf(window)).with("reasons", reasons);
     }
 
     public ShardResult commit() {

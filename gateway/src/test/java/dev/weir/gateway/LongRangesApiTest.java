@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,24 @@ class LongRangesApiTest {
           .containsExactly("true", "true");
       assertThat(cut.get(PACING + "totals?by=region&last=20s").text())
           .contains("\"uncertain_cut\":false");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, json", "false, csv", "true, json", "true, csv"})
+  void historyWithRecountsKeepsTheWidthAndFlagOfAnUncertainCut(boolean isRecounted, String format)
+      throws Exception {
+    Log log = new Log(1);
+    try (Served cut = Served.open(log)) {
+      Supplier<Log.Draft> window =
+          () -> log.window(0, 0).row("c1", "east", 1509).besideUncertainCut(4061);
+      cut.add(window.get().commit());
+      if (isRecounted) {
+        cut.recount(window.get().recount());
+      }
+
+      assertThat(cut.get(PACING + "history?recounts=true&format=" + format).text())
+          .contains("4061", "uncertain_cut");
     }
   }
 

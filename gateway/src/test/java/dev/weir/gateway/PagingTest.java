@@ -205,6 +205,42 @@ class PagingTest {
   }
 
   @Test
+  void aValueThatBeginsLikeACursorIsStillAValue() throws Exception {
+    served.add(
+        log.window(0, 0)
+            .row("click", "r", 1)
+            .row("page.view", "r", 1)
+            .row("sale", "r", 1)
+            .commit());
+    String question = PACING + "totals?by=campaign_id&sort=campaign_id&after=page.view";
+
+    assertThat(served.get(question).json().findValuesAsText("campaign_id")).containsExactly("sale");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "totals?last=1h&by=campaign_id",
+        "totals?last=1h&by=region,campaign_id&sort=-campaign_id",
+        "history?last=1h&by=campaign_id&sort=campaign_id",
+        "history?last=1h"
+      })
+  void longNamesEndPagesThoughTheyDifferOnlyAtTheirEnds(String question) throws Exception {
+    for (int nth = 0; nth < 2; nth++) {
+      Log.Draft window = log.window(nth, 0).row("a", "r", 9).row("z", "r", 1);
+      for (int name = nth; name < 6; name += 2) {
+        window.row("é".repeat(10_000) + name, "r", 1 + name % 3);
+      }
+      served.add(window.commit());
+    }
+    Served.Answer first = csv(question + "&top=2");
+
+    assertThat(next(first).orElseThrow()).hasSizeLessThan(100);
+    assertThat(rowsFrom(first, question + "&top=2"))
+        .containsExactlyInAnyOrderElementsOf(rowsFrom(csv(question), question));
+  }
+
+  @Test
   void aCursorThatIsDamagedOrAnotherQuestionsIsRefused() throws Exception {
     publish(0, 0, 4);
     publish(1, 0, 4);
@@ -215,6 +251,8 @@ class PagingTest {
         List.of(
             question + "&after=" + next.substring(0, next.length() - 2),
             question + "&after=page.",
+            question + "&sort=campaign_id&after=" + next.substring(0, next.length() - 2),
+            question + "&after=" + next + ".!",
             question + "&after=page.!",
             question + "&sort=campaign_id&after=" + next,
             "totals?last=1h&by=campaign_id,region&after=" + next,

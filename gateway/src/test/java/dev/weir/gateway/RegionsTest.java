@@ -8,16 +8,20 @@ import static dev.weir.gateway.Log.bound;
 import static dev.weir.gateway.Log.exact;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import dev.weir.core.job.SetupException;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.http.Peer;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +36,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways of several regions on real ports, whose windows the test writes by hand. */
 class RegionsTest {
@@ -308,8 +315,127 @@ class RegionsTest {
     String[] token = {"Authorization", "Bearer " + TokenVerifier.sign(secret, parties, rights)};
 
     assertThat(us.served.get(ALL).error()).isEqualTo("403 forbidden");
-    assertThat(spend(ask(us, ALL, token))).isEqualTo("11 11 11");
+    assertThat(spend(ask(us, ALL + "&campaign_id=a", token))).isEqualTo("11 11 11");
+    assertThat(us.served.get(ALL, token).text()).contains("does not limit your token as");
     assertThat(us.served.get(ALL + "&campaign_id=b", token).error()).isEqualTo("403 forbidden");
+  }
+
+  @Test
+  void aTokenGoesToNoPeerOverPlainHttpBeyondLoopback() throws Exception {
+    us.spend(0, 1, "a", 1);
+    // The wildcard address is not loopback by its name, but would reach only this machine.
+    name(us, "eu=" + urlOf(eu).replace("127.0.0.1", "0.0.0.0"));
+
+    assertThat(us.served.get(ALL, "Authorization", "Bearer secret").text())
+        .contains("forbidden", "unencrypted");
+  }
+
+  @Test
+  void rangesThatEndAtDifferentTimesAreNotAdded() throws Exception {
+    UnaryOperator<String> shorter = file -> file.replace("'10' SECOND", "'5' SECOND");
+    eu.spend(0, 1, "a", 2);
+    us.log.change(us.store, 0, shorter);
+    eu.log.change(eu.store, 1, shorter);
+    for (int nth = 0; nth < 4; nth++) {
+      for (Budgeted region : nth < 2 ? List.of(us) : List.of(us, eu)) {
+        long startMs = START + 5000L * nth;
+        Log.Draft half = region.log.window(nth / 2, 0).row("a", "east", 1);
+        region.served.add(
+            half.with("window_start", startMs).with("window_end", startMs + 5000).commit());
+      }
+    }
+    String upTo = Served.PACING + "totals?regions=all&from=" + START + "&to=";
+
+    for (Budgeted asked : List.of(us, eu)) {
+      asked.served.clock = () -> START + 2 * WINDOW;
+      assertThat(asked.served.get(upTo + (START + 5000)).text())
+          .contains("peer_mismatch", "Give another 'to'");
+      assertThat(spend(ask(asked, upTo + (START + 15_000)))).isEqualTo("6 6 6");
+    }
+  }
+
+  @Test
+  void aRegionThatBeganAfterARangeDoesNotLengthenIt() throws Exception {
+    Budgeted later = region(START + 3 * WINDOW, file -> file);
+    name(later, "us=" + urlOf(us));
+    name(us, "later=" + urlOf(later));
+    us.spend(0, 4, "a", 10);
+    later.spend(0, 1, "a", 1);
+
+    for (Budgeted asked : List.of(us, later)) {
+      JsonNode sum =
+          ask(
+              asked,
+              Served.PACING + "totals?regions=all&from=%d&to=%d".formatted(START, START + WINDOW));
+      assertThat(List.of(sum.get("from").asLong(), sum.get("to").asLong()))
+          .containsExactly(START, START + WINDOW);
+      assertThat(spend(sum)).isEqualTo("10 10 10");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "own, -spent, 100",
+    "own, campaign_id, 100",
+    "all, -spent, 50",
+    "all, campaign_id, 50"
+  })
+  void aBudgetsPageKeepsTheFirstOnesRangeAndIsSafeOnlyIfItsRowsStillAre(
+      String of, String sort, long more) throws Exception {
+    for (Budgeted region : List.of(us, eu)) {
+      Stream.of("a", "b", "c").forEach(campaign -> region.put(campaign, 100));
+      region.spend(0, 1, "a", 10);
+    }
+    String question = DAILY + "?regions=%s&sort=%s&after=".formatted(of, sort);
+    JsonNode first = ask(us, question + "&top=1");
+
+    us.spend(1, 2, "b", more);
+    eu.spend(1, 2, "b", more);
+    JsonNode second = ask(us, question + first.get("next").asText());
+
+    assertThat(second.get("to")).isEqualTo(first.get("to"));
+    assertThat(second.get("stale").asBoolean()).isFalse();
+    assertThat(text(second.at("/rows/0/spent"))).isEqualTo("0 0 0");
+    assertThat(second.findValues("reasons").toString()).isEqualTo("[[\"spent\"], []]");
+  }
+
+  @Test
+  void aFrozenPeerIsNotWaitedForAgainUntilItAnswers() throws Exception {
+    us.spend(0, 1, "a", 10);
+    eu.spend(0, 1, "a", 1);
+    try (Relay relay = new Relay(eu.served)) {
+      name(us, "eu=" + relay.url());
+      relay.freeze();
+      ask(us, ALL);
+
+      // A question that is sent takes a connection of its own, since none is ever answered.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                int before = relay.connections();
+                return ask(us, ALL).get("stale").asBoolean() && relay.connections() == before;
+              });
+      relay.moveTo(eu.served);
+      await().atMost(Duration.ofMinutes(1)).until(() -> spend(ask(us, ALL)).equals("11 11 11"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {302, 404})
+  void aProxyThatHasNoGatewayBehindItIsASilentPeer(int status) throws Exception {
+    us.spend(0, 1, "a", 10);
+    us.put("a", 100);
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/", exchange -> exchange.sendResponseHeaders(status, -1));
+    proxy.start();
+    try {
+      name(us, "eu=http://127.0.0.1:" + proxy.getAddress().getPort());
+      assertLacksEu();
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   @Test

@@ -24,6 +24,11 @@ final class Relay implements AutoCloseable {
     return "http://127.0.0.1:" + listener.getLocalPort();
   }
 
+  /** How many it has taken. */
+  int connections() {
+    return sockets.size() / 2;
+  }
+
   /**
    * Connections are still taken and stay open, as a stopped process's do, but nothing comes back.
    */

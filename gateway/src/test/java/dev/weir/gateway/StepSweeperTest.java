@@ -13,6 +13,7 @@ import dev.weir.gateway.step.StepSweeper;
 import dev.weir.gateway.step.StepTotals;
 import dev.weir.gateway.store.OldData;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.totals.GroupTotal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -268,5 +269,20 @@ class StepSweeperTest {
                     its.step().isOver()))
         .containsExactly(
             List.of(0L, 2, exactly(3), true), List.of(2 * WINDOW, 1, exactly(4), false));
+  }
+
+  @Test
+  void aBreakdownsStepGoesOnOnceItsFirstWindowsAreForgotten() {
+    int windows = (int) (2 * HOUR / WINDOW);
+    for (int nth = 0; nth < windows; nth++) {
+      store.add(log.window(nth, 0).row("c1", "east", 5).commit());
+      store.add(log.window(nth, 0).phone("c1", Log.exact(5)).commit());
+    }
+
+    settle(new StepSweeper(store, "pacing_by_device", 24 * HOUR, table));
+
+    List<GroupTotal> totals = new ArrayList<>();
+    table.steps.values().forEach(step -> step.forEach(totals::add));
+    assertThat(totals).map(total -> total.bounds().get(0).high()).containsExactly(5.0 * windows);
   }
 }

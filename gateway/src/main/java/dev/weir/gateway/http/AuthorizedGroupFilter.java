@@ -7,10 +7,13 @@ import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.ShardResult;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,30 +37,77 @@ record AuthorizedGroupFilter(
     return new AuthorizedGroupFilter(query, fields, take(fields, params, access), access);
   }
 
-  /** The same for groups of some fields, among which must be all that limit the token. */
+  /** The same for groups of some fields. */
   static GroupFilter take(List<Field> fields, QueryParameters params, AccessRights access) {
-    GroupFilter filter =
-        access.readsEveryGroup() ? GroupFilter.ALL : GroupFilter.ALL.hidingUnlisted();
+    GroupFilter filter = granted(fields, access);
     for (int position = 0; position < fields.size(); position++) {
       Field field = fields.get(position);
-      String name = field.name();
-      Optional<List<String>> granted =
-          Optional.ofNullable(access.only().get(name))
-              .map(values -> values.stream().flatMap(v -> matches(field, v)).toList());
-      List<String> asked = params.field(name).stream().flatMap(v -> meanings(field, v)).toList();
-      if (granted.isPresent() && !new HashSet<>(granted.get()).containsAll(asked)) {
+      List<String> asked =
+          params.field(field.name()).stream().flatMap(v -> meanings(field, v)).toList();
+      if (filter.allowedAt(position).filter(own -> !own.containsAll(asked)).isPresent()) {
         throw ApiError.forbidden(
             "Your token does not cover that %s. Leave it out to get those that it does."
-                .formatted(name));
+                .formatted(field.name()));
       }
-      if (!asked.isEmpty()) {
-        filter = filter.and(position, asked);
-      } else if (granted.isPresent()) {
-        filter = filter.and(position, granted.get());
-      }
+      filter = asked.isEmpty() ? filter : filter.and(position, asked);
     }
     params.rejectRest();
     return filter;
+  }
+
+  /** All that a token covers, among groups of some fields. It goes by the fields' names. */
+  private static GroupFilter granted(List<Field> fields, AccessRights access) {
+    return restrict(
+            access.readsEveryGroup() ? GroupFilter.ALL : GroupFilter.ALL.hidingUnlisted(),
+            fields,
+            access.only(),
+            AuthorizedGroupFilter::matches)
+        .filter(any -> access.reader())
+        .orElseThrow(() -> ApiError.forbidden("Your token does not cover these groups."));
+  }
+
+  /** Empty if one of the names is not among the fields. */
+  private static Optional<GroupFilter> restrict(
+      GroupFilter filter,
+      List<Field> fields,
+      Map<String, Set<String>> valuesByName,
+      BiFunction<Field, String, Stream<String>> spellings) {
+    List<String> names = fields.stream().map(Field::name).toList();
+    for (var restriction : valuesByName.entrySet()) {
+      int at = names.indexOf(restriction.getKey());
+      if (at < 0) {
+        return Optional.empty();
+      }
+      filter =
+          filter.and(
+              at,
+              restriction.getValue().stream()
+                  .flatMap(value -> spellings.apply(fields.get(at), value))
+                  .toList());
+    }
+    return Optional.of(filter);
+  }
+
+  /**
+   * The same selection among groups of other fields, which may be of another version of the job.
+   * The token is applied to those afresh. Empty if it filters by a field that they lack.
+   */
+  Optional<GroupFilter> among(List<Field> others) {
+    return restrict(
+        granted(others, access),
+        others,
+        byName(fields, filter),
+        (field, value) -> Stream.of(value == null ? null : canonical(field, value)));
+  }
+
+  /** The values that a filter allows, by the name of each field that it restricts. */
+  static SortedMap<String, Set<String>> byName(List<Field> fields, GroupFilter filter) {
+    SortedMap<String, Set<String>> all = new TreeMap<>();
+    for (int at = 0; at < fields.size(); at++) {
+      String name = fields.get(at).name();
+      filter.allowedAt(at).ifPresent(values -> all.put(name, values));
+    }
+    return all;
   }
 
   /**

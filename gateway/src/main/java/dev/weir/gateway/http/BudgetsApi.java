@@ -3,7 +3,6 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Budget;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.budget.Allotment;
 import dev.weir.gateway.budget.BudgetView;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The API's endpoints for budgets, as one caller may use them. */
 record BudgetsApi(ApiDataSource source, AccessRights access) {
@@ -104,20 +104,28 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
     Optional<CsvFormat.Money> csv =
         CsvFormat.Money.take(params, latest.job(), latest.query(), currency);
     TotalsOrder order = takeOrder(latest, params);
-    List<Allotment> rows = rowsOf(latest, takeFilter(latest, params), order);
-    long endMs = Math.min(asOfMs, asOfPage(latest, order).toMs());
-    var schedule = source.store().versions().scheduleAt(latest.query(), endMs);
-    BudgetView view =
-        latest.asOf(endMs < latest.toMs() ? schedule.windows().endAtOrBefore(endMs) : endMs);
-    List<Standing> own = view.standingsOf(rows, alone);
-    requireDuring(view, own);
+    GroupFilter filter = takeFilter(latest, params);
+    List<Allotment> rows = rowsOf(latest, filter, order);
+    var schedule =
+        source.store().versions().scheduleAt(latest.query(), Math.min(asOfMs, latest.toMs()));
+    BudgetView common =
+        asOfMs < latest.toMs() ? latest.asOf(schedule.windows().endAtOrBefore(asOfMs)) : latest;
+    BudgetView view = asOfPage(common, order);
+    // A later page needs every region's spend twice: for its own range, and to judge what is safe.
+    List<RegionBudgets.Rows> times =
+        (view.toMs() < common.toMs() ? Stream.of(view, common) : Stream.of(view))
+            .map(each -> new RegionBudgets.Rows(each, allowedStandings(each, rows, alone)))
+            .toList();
     return new RegionBudgets(
-        view,
+        RegionScope.of(latest.fields(), filter, access),
         stalenessOf(latest),
-        own,
-        (all, staleness) -> {
+        times,
+        (sums, staleness) -> {
+          List<Standing> all = sums.get(0);
+          List<Standing> now = sums.get(sums.size() - 1);
           TotalsOrder.Leaders leaders = leadersOf(rows, all, order);
-          List<Standing> page = placesOf(leaders, rows).stream().map(all::get).toList();
+          List<Standing> page =
+              placesOf(leaders, rows).stream().map(at -> heldAs(now.get(at), all.get(at))).toList();
           return format(answer(view, staleness, rows.size(), page, leaders.next(view.toMs())), csv);
         });
   }
@@ -149,20 +157,20 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
    * For a query's metrics: the rows of each of its budgets that a filter on its groups leaves
    * whole, with those first that have used the most. A table that is not read yet fails no scrape.
    */
-  List<Answer> ofQuery(Job job, Query query, GroupFilter filter, PageRequest page, boolean alone) {
+  List<Answer> ofQuery(Job job, AuthorizedGroupFilter selection, PageRequest page, boolean alone) {
     List<Answer> answers = new ArrayList<>();
     for (Budget budget : job.budgets()) {
-      if (budget.query().equals(query.name())
-          && mayRead(job, budget, access)
+      if (budget.query().equals(selection.query().name())
           && source.budgets().all().contains(budget)
+          && mayRead(source.store().job(), budget, access)
           && page.after().isEmpty()) {
         try {
           BudgetView view = view(budget.name());
-          GroupFilter own = filter.project(view.positions());
           var first = new PageRequest(page.top(), page.mayBeCut(), false, Optional.empty());
-          if (own.restrictedPositions() == filter.restrictedPositions()) {
-            answers.add(answer(view, own, orderOf(view, Optional.of("-used"), "", first), alone));
-          }
+          TotalsOrder order = orderOf(view, Optional.of("-used"), "", first);
+          selection
+              .among(view.fields())
+              .ifPresent(own -> answers.add(answer(view, own, order, alone)));
         } catch (UnanswerableException notYet) {
           if (notYet.needsRead()) {
             throw notYet;
@@ -184,14 +192,30 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
         isByGroups
             ? view.standingsOf(onPage.stream().map(rows::get).toList(), alone)
             : onPage.stream().map(all::get).toList();
-    return answer(view, rows.size(), page, leaders.next(view.toMs()));
+    requireDuring(view, page);
+    List<Standing> now =
+        view.toMs() < latest.toMs()
+            ? allowedStandings(latest, onPage.stream().map(rows::get).toList(), alone)
+            : page;
+    List<Standing> judged =
+        IntStream.range(0, page.size()).mapToObj(at -> heldAs(now.get(at), page.get(at))).toList();
+    return answer(view, stalenessOf(latest), rows.size(), judged, leaders.next(view.toMs()));
   }
 
-  /** Pages in the order of their groups are each as of the latest window, since any order holds. */
+  /** Every page covers the range that the first did. */
   private BudgetView asOfPage(BudgetView latest, TotalsOrder order) {
-    return order.field() >= 0
-        ? latest
-        : latest.asOf(order.page().endMs(source.store(), latest.query(), latest.toMs()));
+    return latest.asOf(order.page().endMs(source.store(), latest.query(), latest.toMs()));
+  }
+
+  /** A page's row, which is safe only if it still is as of the latest window. */
+  private static Standing heldAs(Standing latest, Standing row) {
+    return row.also(latest.reasons().stream().filter(why -> !row.reasons().contains(why)).toList());
+  }
+
+  private List<Standing> allowedStandings(BudgetView view, List<Allotment> rows, boolean alone) {
+    List<Standing> standings = view.standingsOf(rows, alone);
+    requireDuring(view, standings);
+    return standings;
   }
 
   private static List<Allotment> rowsOf(BudgetView view, GroupFilter filter, TotalsOrder order) {

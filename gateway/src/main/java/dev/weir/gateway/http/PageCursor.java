@@ -7,6 +7,10 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,9 +23,24 @@ import java.util.zip.CRC32C;
  * @param digest the sum of the {@linkplain #hashOf hashes} of the groups up to this one, if a
  *     recount could move some of them past it; 0 in an order that no recount changes
  * @param group that of the page's last row
+ * @param isAbridged whether the group's name was too long for a header, so that {@code group} has
+ *     only one value, a digest of it
  */
-record PageCursor(long latestEndMs, long windowEndMs, long digest, GroupKeyValues group) {
+record PageCursor(
+    long latestEndMs, long windowEndMs, long digest, GroupKeyValues group, boolean isAbridged) {
+
   private static final String PREFIX = "page.";
+
+  /** Three numbers, of which the first is a time, and then a name or a dot and its digest. */
+  private static final Pattern TEXT =
+      Pattern.compile(Pattern.quote(PREFIX) + "(AAA[\\w-]{29,})(?:\\.(.*))?", Pattern.DOTALL);
+
+  /** Proxies commonly allow 4 kB for all of a response's headers. */
+  private static final int MOST_NAME_BYTES = 1024;
+
+  PageCursor(long latestEndMs, long windowEndMs, long digest, GroupKeyValues group) {
+    this(latestEndMs, windowEndMs, digest, group, false);
+  }
 
   static long hashOf(GroupKeyValues group) {
     CRC32C crc = new CRC32C();
@@ -37,24 +56,62 @@ record PageCursor(long latestEndMs, long windowEndMs, long digest, GroupKeyValue
     return latestEndMs == 0;
   }
 
-  /** Safe in a URL and in a header. */
+  private static String digestOf(byte[] name) {
+    return UUID.nameUUIDFromBytes(name).toString();
+  }
+
+  /** The same with its group in full, which must be among these if it is abridged. */
+  PageCursor spelledOut(Stream<GroupKeyValues> groups) {
+    if (!isAbridged) {
+      return this;
+    }
+    return groups
+        .filter(
+            each ->
+                spell(each).length > MOST_NAME_BYTES
+                    && digestOf(spell(each)).equals(group.value(0)))
+        .findAny()
+        .map(found -> new PageCursor(latestEndMs, windowEndMs, digest, found))
+        .orElseThrow(PageCursor::orderChanged);
+  }
+
+  /** Safe in a URL and in a header, and of a bounded length. */
   String text() {
     byte[] name = spell(group);
+    if (isAbridged || name.length > MOST_NAME_BYTES) {
+      return textWith(new byte[0]) + "." + (isAbridged ? group.value(0) : digestOf(name));
+    }
+    return textWith(name);
+  }
+
+  private String textWith(byte[] name) {
     ByteBuffer bytes = ByteBuffer.allocate(3 * Long.BYTES + name.length);
     bytes.putLong(latestEndMs).putLong(windowEndMs).putLong(digest).put(name);
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
   }
 
-  /** Takes a cursor's text or, for groups of one field, a value. */
+  /**
+   * Takes a cursor's text or, for groups of one field, a value. What begins as only a cursor does
+   * is never taken for a value, since a damaged cursor would then skip rows.
+   */
   static PageCursor parse(String text, int fields) {
-    if (!text.startsWith(PREFIX) && fields == 1) {
+    Matcher parts = TEXT.matcher(text);
+    if (!parts.lookingAt()) {
+      if (fields != 1) {
+        throw notThisQuestions();
+      }
       return new PageCursor(0, 0, 0, new GroupKeyValues(text));
     }
     try {
-      var bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.replaceFirst(PREFIX, "")));
+      var bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(parts.group(1)));
       byte[] name = Arrays.copyOfRange(bytes.array(), 3 * Long.BYTES, bytes.limit());
-      var group = new GroupKeyValues(SortableName.values(name, 0, name.length, fields));
-      var cursor = new PageCursor(bytes.getLong(), bytes.getLong(), bytes.getLong(), group);
+      boolean isAbridged = parts.group(2) != null;
+      var group =
+          isAbridged
+              ? new GroupKeyValues(UUID.fromString(parts.group(2)).toString())
+              : new GroupKeyValues(SortableName.values(name, 0, name.length, fields));
+      var cursor =
+          new PageCursor(bytes.getLong(), bytes.getLong(), bytes.getLong(), group, isAbridged);
       if (cursor.latestEndMs > 0 && cursor.text().equals(text)) {
         return cursor;
       }
@@ -73,7 +130,7 @@ record PageCursor(long latestEndMs, long windowEndMs, long digest, GroupKeyValue
     return new ApiError(
         409,
         "order_changed",
-        "A recount has changed the order since the page before, so this one would skip or repeat a"
+        "A recount or a removed row has changed the order since the page before, so this one would skip or repeat a"
             + " group. Begin again. Totals that are sorted by a group field keep their order.");
   }
 }

@@ -2,9 +2,11 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
 import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.store.ResultStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How much of a long answer was asked for. An answer is cut short only if the caller gave {@code
@@ -53,6 +55,11 @@ record PageRequest(int top, boolean mayBeCut, boolean begins, Optional<PageCurso
       throw PageCursor.notThisQuestions();
     }
     return thenMs;
+  }
+
+  /** See {@link PageCursor#spelledOut}. */
+  PageRequest spelledOut(Stream<GroupKeyValues> groups) {
+    return new PageRequest(top, mayBeCut, begins, after.map(cursor -> cursor.spelledOut(groups)));
   }
 
   PageRequest atMost(int rows) {

@@ -120,7 +120,9 @@ final class PrometheusFormat {
       for (int row : rows.select(selection.filter())) {
         Row next =
             new Row(
-                rows.group(row), measure -> rows.bound(row, measure), !rows.reasons(row).isEmpty());
+                rows.group(row),
+                measure -> window.bound(result, row, measure),
+                !window.reasons(result, row).isEmpty());
         if (++groups <= top || lastFirst.comparator().compare(next, lastFirst.element()) > 0) {
           lastFirst.add(next);
         }

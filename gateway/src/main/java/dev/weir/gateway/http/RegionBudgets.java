@@ -20,19 +20,28 @@ import java.util.function.BiFunction;
 /**
  * A region's rows of a budget. The sum has the rows and limits of the region that was asked.
  *
- * @param page orders and formats the rows of all regions
+ * @param times the rows as of the page's last window and then, if there is a later one, as of that
+ * @param page orders and formats the sums of all regions, given for each of those times
  */
 record RegionBudgets(
-    BudgetView view,
+    RegionScope scope,
     Staleness staleness,
-    List<Standing> rows,
-    BiFunction<List<Standing>, Staleness, ChunkedBody> page)
+    List<Rows> times,
+    BiFunction<List<List<Standing>>, Staleness, ChunkedBody> page)
     implements RegionPart {
 
   private static final long ROW_BYTES = 500;
 
+  /** The rows as of one window. */
+  record Rows(BudgetView view, List<Standing> standings) {}
+
+  private BudgetView latest() {
+    return times.get(times.size() - 1).view;
+  }
+
   @Override
   public String meaning() {
+    BudgetView view = latest();
     Budget budget = view.budget();
     return RegionPart.meaningOf(view.job(), view.query())
         + List.of(budget.measure(), budget.byNames(), budget.period());
@@ -40,16 +49,20 @@ record RegionBudgets(
 
   @Override
   public long latestMs() {
-    return view.toMs();
+    return latest().toMs();
   }
 
   @Override
   public int size() {
-    return rows.size();
+    return times.size() * times.get(0).standings.size();
   }
 
   @Override
   public void writeRows(WireWriter out) {
+    times.forEach(each -> write(each.view, each.standings, out));
+  }
+
+  private static void write(BudgetView view, List<Standing> rows, WireWriter out) {
     out.number(rows.size());
     for (Standing row : rows) {
       Spending spending = row.spending();
@@ -76,6 +89,18 @@ record RegionBudgets(
 
   @Override
   public ChunkedBody plus(List<WireReader> others, Staleness ofAll, boolean alone) {
+    List<List<Standing>> sums = new ArrayList<>();
+    times.forEach(each -> sums.add(plus(each.view, each.standings, others, ofAll, alone)));
+    return page.apply(sums, ofAll);
+  }
+
+  /** It reads the others' rows as of the same window. */
+  private static List<Standing> plus(
+      BudgetView view,
+      List<Standing> rows,
+      List<WireReader> others,
+      Staleness ofAll,
+      boolean alone) {
     List<RegionSpending> sums = new ArrayList<>();
     rows.forEach(row -> sums.add(RegionSpending.of(row, view)));
     for (WireReader in : others) {
@@ -94,6 +119,6 @@ record RegionBudgets(
     }
     List<Standing> all = new ArrayList<>();
     sums.forEach(sum -> all.add(sum.against(rows.get(all.size()), view.toMs())));
-    return page.apply(all, ofAll);
+    return all;
   }
 }

@@ -19,6 +19,8 @@ interface RegionPart {
   /** Equal in two regions if their parts can be added. */
   String meaning();
 
+  RegionScope scope();
+
   /** The end of the latest window that it may count. */
   long latestMs();
 

@@ -4,6 +4,7 @@ import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.limit.ChunkedBody;
+import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.store.RangeTotals.Sum;
 import dev.weir.gateway.totals.GroupTotal;
@@ -20,16 +21,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A region's totals. They are ranked and paged only once all regions' are added.
  *
+ * @param allowed the groups that the caller may be given, in the positions of {@code by}
  * @param own has every group that matches
  * @param withoutRows the total of any other group, which may have had events all the same
  */
 record RegionTotals(
     TotalsRules rules,
     TotalsMemory memory,
+    RegionScope scope,
+    GroupFilter allowed,
     TotalsResponse own,
     GroupTotal withoutRows,
     long latestMs,
@@ -40,8 +45,6 @@ record RegionTotals(
   private static final List<Basis> BASES = List.of(Basis.values());
 
   private record Rows(Map<GroupKeyValues, GroupTotal> byGroup, GroupTotal withoutRows) {}
-
-  private record Start(long fromMs, boolean isClipped, boolean isClippedByChange) {}
 
   @Override
   public String meaning() {
@@ -62,7 +65,8 @@ record RegionTotals(
   public void writeRows(WireWriter out) {
     WindowCountsByCertainty its = own.counts();
     UnusedEvents unused = own.unused().counts();
-    out.number(size()).number(own.range().fromMs()).flag(own.range().clipped());
+    out.number(size()).number(own.range().fromMs()).number(own.range().toMs());
+    out.flag(own.range().clipped());
     out.flag(own.clippedByChange()).flag(own.uncertainCut());
     IntStream.of(its.exact(), its.recounted(), its.estimated(), its.open()).forEach(out::number);
     IntStream.of(its.missing(), its.uncounted(), its.late()).forEach(out::number);
@@ -104,13 +108,18 @@ record RegionTotals(
     memory.require(TotalsMemory.bytesFor(rules, allRows, 0), alone);
     List<Rows> regions = new ArrayList<>(List.of(new Rows(new HashMap<>(), withoutRows)));
     own.rows().forEach(row -> regions.get(0).byGroup.put(row.group(), row));
+    List<RequestedWindowRange> ranges =
+        others.stream()
+            .map(in -> new RequestedWindowRange(in.number(), in.number(), in.flag()))
+            .toList();
+    RequestedWindowRange range = commonRange(own.range(), ranges);
     TotalsResponse all = own;
     long changedMs = own.clippedByChange() ? own.range().fromMs() : 0;
     for (int nth = 0; nth < others.size(); nth++) {
       WireReader in = others.get(nth);
-      Start start = new Start(in.number(), in.flag(), in.flag());
-      changedMs = Math.max(changedMs, start.isClippedByChange ? start.fromMs : 0);
-      all = plusHeading(all, start, in);
+      boolean isClippedByChange = in.flag();
+      changedMs = Math.max(changedMs, isClippedByChange ? ranges.get(nth).fromMs() : 0);
+      all = plusHeading(all, isClippedByChange, in);
       Rows rows = new Rows(new HashMap<>(), read(in));
       for (int left = sizes.get(nth); left > 0; left--) {
         GroupTotal row = read(in);
@@ -121,14 +130,17 @@ record RegionTotals(
     Set<GroupKeyValues> groups = new HashSet<>();
     regions.forEach(region -> groups.addAll(region.byGroup.keySet()));
     // A region that changed the query later than another has left out its events in between.
-    boolean lacksARegion = !ofAll.regions().isEmpty() || changedMs > all.range().fromMs();
+    boolean lacksARegion = !ofAll.regions().isEmpty() || changedMs > range.fromMs();
     List<GroupTotal> sums =
-        groups.stream().map(group -> sumOf(group, regions, lacksARegion)).toList();
+        groups.stream()
+            .filter(allowed::test)
+            .map(group -> sumOf(group, regions, lacksARegion))
+            .toList();
     Ranking page = Ranking.of(rules, new Sum(sums, all.counts(), all.unused().counts()), order);
     return format.apply(
         new TotalsResponse(
             own.query(),
-            all.range(),
+            range,
             all.clippedByChange(),
             all.uncertainCut(),
             ofAll,
@@ -151,13 +163,34 @@ record RegionTotals(
     return RegionSums.of(rules, group, rows, absent, lacksARegion);
   }
 
-  private static TotalsResponse plusHeading(TotalsResponse sum, Start start, WireReader in) {
-    RequestedWindowRange range = sum.range();
-    long fromMs = start.fromMs;
-    boolean isClipped = start.isClipped;
-    if (fromMs > range.fromMs() ? !isClipped : fromMs < range.fromMs() && !range.clipped()) {
-      throw Peer.mismatch("The regions had different windows at that start. Give another 'from'.");
+  /**
+   * The range of the sum. Each region's must be just that, less any time before the region began.
+   * One that began after the range has no windows, and so says nothing of where the range ends.
+   */
+  private static RequestedWindowRange commonRange(
+      RequestedWindowRange own, List<RequestedWindowRange> others) {
+    List<RequestedWindowRange> all = Stream.concat(Stream.of(own), others.stream()).toList();
+    boolean isClipped = all.stream().anyMatch(RequestedWindowRange::clipped);
+    List<RequestedWindowRange> filled = all.stream().filter(it -> it.fromMs() < it.toMs()).toList();
+    if (filled.isEmpty()) {
+      long atMs = all.stream().mapToLong(RequestedWindowRange::fromMs).min().orElseThrow();
+      return new RequestedWindowRange(atMs, atMs, isClipped);
     }
+    long fromMs = filled.stream().mapToLong(RequestedWindowRange::fromMs).min().orElseThrow();
+    long toMs = filled.stream().mapToLong(RequestedWindowRange::toMs).max().orElseThrow();
+    for (RequestedWindowRange each : all) {
+      if (each.fromMs() != fromMs && !each.clipped()) {
+        throw Peer.mismatch(
+            "The regions had different windows at that start. Give another 'from'.");
+      } else if (each.toMs() != Math.max(each.fromMs(), toMs)) {
+        throw Peer.mismatch("The regions had different windows at that end. Give another 'to'.");
+      }
+    }
+    return new RequestedWindowRange(fromMs, toMs, isClipped);
+  }
+
+  private static TotalsResponse plusHeading(
+      TotalsResponse sum, boolean isClippedByChange, WireReader in) {
     boolean hasUncertainCut = in.flag();
     var counts =
         new WindowCountsByCertainty(
@@ -170,11 +203,10 @@ record RegionTotals(
             in.integer());
     var unused = new UnusedEvents(0, in.number(), in.number(), in.number(), 0, Map.of());
     boolean isPastTolerance = in.flag();
-    long startMs = Math.min(fromMs, range.fromMs());
     return new TotalsResponse(
         sum.query(),
-        new RequestedWindowRange(startMs, range.toMs(), isClipped || range.clipped()),
-        start.isClippedByChange || sum.clippedByChange(),
+        sum.range(),
+        isClippedByChange || sum.clippedByChange(),
         hasUncertainCut || sum.uncertainCut(),
         sum.staleness(),
         counts.plus(sum.counts()),

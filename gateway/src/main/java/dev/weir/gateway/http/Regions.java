@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
@@ -35,7 +34,7 @@ public final class Regions {
   private static final String PART = "part.";
 
   /** Of what peers send each other. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** Roughly what a question holds while it waits, besides its rows. */
   private static final long LEAST_BYTES = 64 << 10;
@@ -48,13 +47,17 @@ public final class Regions {
   /** What a gateway lends it. The last runs a reply in the caller's turn, and sends any refusal. */
   record Host(
       RequestThreads threads,
-      long mostBytes,
+      WaitingRoom room,
       BiConsumer<FairShareResponseSender, Supplier<Reply>> inTurn) {}
 
   private record Heard(
-      String meaning, List<String> seeds, long latestMs, Staleness staleness, WireReader rows) {}
+      String meaning,
+      List<String> seeds,
+      long latestMs,
+      RegionScope scope,
+      Staleness staleness,
+      WireReader rows) {}
 
-  private final AtomicLong heldBytes = new AtomicLong();
   private volatile List<Peer> peers = List.of();
   private volatile List<String> seeds = List.of();
   private volatile HttpClient http;
@@ -110,6 +113,7 @@ public final class Regions {
   private byte[] write(RegionPart part) {
     WireWriter out = new WireWriter().number(VERSION).text(digest(part.meaning()));
     out.list(seeds, (seed, to) -> to.text(seed)).number(part.latestMs());
+    part.scope().write(out);
     part.staleness().write(out);
     part.writeRows(out);
     return out.seal();
@@ -121,7 +125,12 @@ public final class Regions {
             .filter(its -> its.number() == VERSION)
             .orElseThrow(() -> mismatch(peer, "is not a gateway of this version of Weir"));
     return new Heard(
-        in.text(), in.list(WireReader::text), in.number(), Staleness.read(in, peer.name()), in);
+        in.text(),
+        in.list(WireReader::text),
+        in.number(),
+        RegionScope.read(in),
+        Staleness.read(in, peer.name()),
+        in);
   }
 
   private static ApiError mismatch(Peer peer, String how) {
@@ -151,7 +160,7 @@ public final class Regions {
           gather(Long.MAX_VALUE, true)
               .whenComplete(
                   (body, failure) -> {
-                    heldBytes.addAndGet(-bytes);
+                    release();
                     host.inTurn.accept(channel, () -> replyOf(body, failure));
                   });
     }
@@ -170,6 +179,9 @@ public final class Regions {
     }
 
     private CompletableFuture<ChunkedBody> askPeers(RegionPart part, boolean mayGoBack) {
+      if (authorization != null) {
+        peers.forEach(Peer::requireFitForTokens);
+      }
       hold(LEAST_BYTES + (long) part.size() * ApiRoutes.TOTAL_BYTES);
       String question =
           "%s?%s=%s%d%s".formatted(path, PARAMETER, PART, part.latestMs(), params.rest());
@@ -186,11 +198,13 @@ public final class Regions {
     }
 
     private void hold(long more) {
+      host.room.take(channel.caller(), bytes, more);
       bytes += more;
-      if (heldBytes.addAndGet(more) > host.mostBytes) {
-        throw ApiError.tooMany(
-            "Too many groups are waiting for other regions. Try again, or filter by a group field.");
-      }
+    }
+
+    private void release() {
+      host.room.giveBack(channel.caller(), bytes);
+      bytes = 0;
     }
 
     private CompletableFuture<ChunkedBody> add(
@@ -207,8 +221,7 @@ public final class Regions {
       }
       long commonMs = parts.stream().mapToLong(Heard::latestMs).reduce(part.latestMs(), Math::min);
       if (commonMs < part.latestMs()) {
-        heldBytes.addAndGet(-bytes);
-        bytes = 0;
+        release();
         return gather(commonMs, false);
       }
       hold(parts.stream().mapToLong(its -> its.rows.remaining()).sum());
@@ -224,6 +237,12 @@ public final class Regions {
     private void requireFit(Peer peer, Heard heard, RegionPart part, Set<String> seen) {
       if (!heard.meaning.equals(digest(part.meaning()))) {
         throw mismatch(peer, "defines this in another way. Apply the same file in every region");
+      }
+      if (!part.scope().admits(heard.scope)) {
+        throw ApiError.forbidden(
+            ("The peer '%s' does not limit your token as this gateway does. Every region must check"
+                    + " tokens, and read the same groups from them.")
+                .formatted(peer.name()));
       }
       if (!Collections.disjoint(seen, heard.seeds)) {
         throw mismatch(

@@ -99,7 +99,9 @@ final class ResultsApi {
     }
     List<WindowResult> windows =
         recounts
-            ? store.totals().recountedWindows(query, range.fromMs(), range.toMs())
+            ? store.totals().recountedWindows(query, range.fromMs(), range.toMs()).stream()
+                .map(WindowResult::asPublished)
+                .toList()
             : store.windows(query, range.fromMs(), range.toMs());
     // A HOP reaches back before the range.
     windows.forEach(window -> QueryAccess.requireDuring(store, selection, window));
@@ -233,6 +235,17 @@ final class ResultsApi {
           part, ranking.first(), ranking.matches(), ranking.leaders().next(latestEndMs));
     }
 
+    /** Only a step that has the cursor's group could find it by its digest, so it is found here. */
+    TotalsOrder orderOfSteps() {
+      return order.page().after().filter(PageCursor::isAbridged).isEmpty()
+          ? order
+          : order.on(
+              new TotalsAdder(store, job, selection, range, alone)
+                  .rank(positions, order)
+                  .leaders()
+                  .page());
+    }
+
     RegionPart ofRegion(Function<TotalsResponse, ChunkedBody> format) {
       RangeTotals.Sum all = new TotalsAdder(store, job, selection, range, alone).add(positions);
       var span = store.totals().span(query, range.fromMs(), range.toMs());
@@ -243,7 +256,15 @@ final class ResultsApi {
                   .withoutRows(new GroupKeyValues(new String[positions.length]));
       TotalsResponse own = response(range, all, all.totals().size(), Optional.empty());
       return new RegionTotals(
-          rulesOf(query), store.totals().memory(), own, withoutRows, latestEndMs, order, format);
+          rulesOf(query),
+          store.totals().memory(),
+          RegionScope.of(selection.fields(), selection.filter(), access),
+          selection.filter().project(positions),
+          own,
+          withoutRows,
+          latestEndMs,
+          order,
+          format);
     }
 
     private TotalsResponse response(
@@ -279,7 +300,7 @@ final class ResultsApi {
           new RequestedWindowRange(
               boundsMs.get(index - 1), boundsMs.get(index), index == 1 && range.clipped()));
     }
-    StepsPage page = StepsPage.of(parts, question.order, question::over);
+    StepsPage page = StepsPage.of(parts, question.orderOfSteps(), question::over);
     ChunkedBody body =
         csv.isPresent()
             ? CsvFormat.totals(page.steps(), csv.get())
@@ -335,8 +356,7 @@ final class ResultsApi {
 
   private ChunkedBody withBudgets(
       ChunkedBody body, AuthorizedGroupFilter selection, PageRequest page) {
-    return PrometheusFormat.budgets(
-        body, budgets.ofQuery(job, selection.query(), selection.filter(), page, alone));
+    return PrometheusFormat.budgets(body, budgets.ofQuery(job, selection, page, alone));
   }
 
   private Staleness staleness(Query query, long overdueMs, long reachMs) {

@@ -114,7 +114,8 @@ public final class Router extends Handler.Abstract {
     healthMeters = new HealthMetrics(source.health(), meters);
     var threads = new RequestThreads(workers, archive);
     regions.setHost(
-        new Regions.Host(threads, source.store().totals().memory().mostBytes(), this::inTurn));
+        new Regions.Host(
+            threads, new WaitingRoom(source.store().totals().memory().mostBytes()), this::inTurn));
     api =
         new ApiRoutes(
             source,

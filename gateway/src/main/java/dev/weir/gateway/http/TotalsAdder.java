@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.Validity;
 import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.RangeTotals.Sum;
 import dev.weir.gateway.store.ResultStore;
@@ -89,18 +90,33 @@ record TotalsAdder(
         || store.versions().firstPositionMs(whole) > range.fromMs()) {
       return Optional.empty();
     }
-    requireMemory(by);
-    List<BreakdownTotals.Pair> pairs =
-        BreakdownTotals.Pair.match(
-            totals.recountedWindows(whole, range.fromMs(), range.toMs()),
-            totals.recountedWindows(query, range.fromMs(), range.toMs()));
-    int missing = (int) windowsOf(query) - pairs.size();
     UnusedEvents unused = totals.unused(query, range.fromMs(), range.toMs());
-    return Optional.of(
-        new Sum(
-            breakdown.get().totals(pairs, missing, unused, selection.filter(), by),
-            countsOf(query),
-            unused));
+    return pairsWith(whole, by)
+        .map(
+            pairs -> {
+              int missing = (int) windowsOf(query) - pairs.size();
+              return breakdown.get().totals(pairs, missing, unused, selection.filter(), by);
+            })
+        .map(rows -> new Sum(rows, countsOf(query), unused));
+  }
+
+  /** Empty if some of the single windows are gone. The range's sums give a total without them. */
+  private Optional<List<BreakdownTotals.Pair>> pairsWith(Query whole, int[] by) {
+    RequestThreads.Question<List<BreakdownTotals.Pair>> pairs =
+        any ->
+            BreakdownTotals.Pair.match(
+                store.totals().recountedWindows(whole, range.fromMs(), range.toMs()),
+                store.totals().recountedWindows(selection.query(), range.fromMs(), range.toMs()));
+    try {
+      var found = alone ? RequestThreads.readAndAnswer(pairs) : pairs.answer(false);
+      requireMemory(by);
+      return Optional.of(found);
+    } catch (UnanswerableException refusal) {
+      if (refusal.why() != UnanswerableException.Why.FORGOTTEN) {
+        throw refusal;
+      }
+      return Optional.empty();
+    }
   }
 
   private Optional<Sum> ofWholes(Query whole, int[] by) {

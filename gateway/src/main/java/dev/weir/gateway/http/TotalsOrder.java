@@ -66,7 +66,7 @@ record TotalsOrder(
           "A value in 'after' needs sort=%s on every page. Or give it the 'next' of the page before."
               .formatted(by.get(0).name()));
     }
-    String value = field < 0 ? null : after.group().value(field);
+    String value = field < 0 || after.isAbridged() ? null : after.group().value(field);
     if (after.windowEndMs() != 0
         || (after.digest() != 0) != (field < 0)
         || (value != null && isNumber(by.get(field)) && !value.matches("-?[0-9]+(\\.[0-9]+)?"))) {
@@ -108,9 +108,11 @@ record TotalsOrder(
    * @param keys in order
    * @param before how many came on the pages before
    * @param digest as in {@link PageCursor}, for the page's last key
+   * @param page what was asked for, with its cursor's group in full
    */
   @SuppressWarnings("ArrayRecordComponent") // It may have millions, and is never compared.
-  record Leaders(double[] places, List<GroupKeyValues> keys, int before, long digest) {
+  record Leaders(
+      double[] places, List<GroupKeyValues> keys, int before, long digest, PageRequest page) {
 
     int after() {
       return places.length - before - keys.size();
@@ -127,7 +129,8 @@ record TotalsOrder(
   /** Chooses among keys that are numbered from 0, and keeps an object only for those it takes. */
   Leaders leadersOf(int count, IntFunction<GroupKeyValues> keyOf, IntToDoubleFunction estimateOf) {
     Comparator<Integer> order = comparator(keyOf::apply, estimateOf::applyAsDouble);
-    IntPredicate wasGiven = givenBefore(count, keyOf, order);
+    PageRequest asked = page.spelledOut(IntStream.range(0, count).mapToObj(keyOf));
+    IntPredicate wasGiven = on(asked).givenBefore(count, keyOf, order);
     PriorityQueue<Integer> lastFirst = new PriorityQueue<>(order.reversed());
     DoubleStream.Builder places = DoubleStream.builder();
     int before = 0;
@@ -155,7 +158,8 @@ record TotalsOrder(
         all,
         lastFirst.stream().sorted(order).map(keyOf::apply).toList(),
         before,
-        digest + lastFirst.stream().mapToLong(key -> hashOf(keyOf, key)).sum());
+        digest + lastFirst.stream().mapToLong(key -> hashOf(keyOf, key)).sum(),
+        asked);
   }
 
   private long hashOf(IntFunction<GroupKeyValues> keyOf, int key) {

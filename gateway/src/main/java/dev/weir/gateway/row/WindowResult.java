@@ -43,6 +43,21 @@ public record WindowResult(
         query, shards, committedMs, late, List.copyOf(reasons), breakdown, OptionalDouble.empty());
   }
 
+  /**
+   * What to answer about this window alone. Beside an uncertain cut, the values between its cuts
+   * are right only as terms of a total.
+   */
+  public WindowResult asPublished() {
+    List<ShardResult> published = shards.stream().map(ShardResult::asPublished).toList();
+    List<String> all =
+        Stream.concat(
+                reasons.stream(), published.stream().flatMap(it -> it.summary().reasons().stream()))
+            .distinct()
+            .sorted()
+            .toList();
+    return new WindowResult(query, published, committedMs, late, all, breakdown, misreadLow);
+  }
+
   /** A recount comes after any deadline, so it is late only if the result was. */
   public WindowResult inPlaceOf(WindowResult result) {
     return new WindowResult(
