@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.engine.InputFindings.BudgetFault;
 import dev.weir.engine.InputFindings.UnjudgedBudget;
+import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.budget.Alert;
 import dev.weir.gateway.budget.BudgetView;
 import dev.weir.gateway.budget.BudgetWatch;
@@ -16,14 +18,18 @@ import dev.weir.gateway.budget.Budgets;
 import dev.weir.gateway.budget.HoldReason;
 import dev.weir.gateway.budget.Standing;
 import dev.weir.gateway.row.GroupFilter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +39,7 @@ class BudgetTotalsTest {
   private static final long LIMIT = 500_000_000;
 
   private final List<Alert> alerts = new ArrayList<>();
+  private Gateway.Options options = Gateway.Options.local(0);
   private Budgeted job = new Budgeted(START, file -> file);
 
   @AfterEach
@@ -42,7 +49,7 @@ class BudgetTotalsTest {
 
   private void restart(UnaryOperator<String> edit, long roomBytes) {
     job.served.close();
-    job = new Budgeted(new Served(Gateway.Options.local(0)), START, edit, roomBytes);
+    job = new Budgeted(new Served(options), START, edit, roomBytes);
   }
 
   private BudgetWatch judged() {
@@ -79,10 +86,29 @@ class BudgetTotalsTest {
     judged();
 
     assertThat(alerts).isEmpty();
-    Standing row = firstOf(daily().hidingNothing());
-    assertThat(row.spending().spent().high()).isEqualTo(113_000);
-    assertThat(row.left()).isEqualTo(LIMIT - 113_000);
-    assertThat(job.row(DAILY, "c1").get("safe").asBoolean()).isTrue();
+    assertThat(job.row(DAILY, "c1").toString())
+        .contains("\"high\":113000}", "\"left\":499887000,", "\"safe\":true");
+  }
+
+  @Test
+  void noRouteGivesALimitedTokenWhatWasLeftUnlisted(@TempDir Path folder) throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
+    options = Served.options(TokenVerifier.signedWith(secret, parties), null);
+    sampleABreakdown(97_000);
+    long untilMs = System.currentTimeMillis() + 86_400_000;
+    var rights = new AccessRights(true, Map.of("campaign_id", Set.of("c1")), false, untilMs);
+    String[] token = {"Authorization", "Bearer " + TokenVerifier.sign(secret, parties, rights)};
+
+    for (String path :
+        List.of(DAILY, DAILY + "?format=csv", "/api/queries/pacing_by_device/metrics")) {
+      assertThat(job.served.get(path, token).text())
+          .contains("449986500")
+          .doesNotContain("113000", "499887000");
+    }
+    try (var stream = job.served.streamAt(DAILY + "/stream", token)) {
+      assertThat(stream.next().data().at("/rows/0/left").asLong()).isEqualTo(449_986_500);
+    }
   }
 
   @Test

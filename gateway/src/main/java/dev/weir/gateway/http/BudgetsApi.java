@@ -78,7 +78,7 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
           "Your token is limited by a field that '%s' adds up over. Use another budget."
               .formatted(name));
     }
-    return view;
+    return access.readsEveryGroup() ? view.hidingNothing() : view;
   }
 
   /** It must be the last to take any parameter. Its positions are those of the budget's groups. */
