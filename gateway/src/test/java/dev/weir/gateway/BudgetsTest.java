@@ -12,7 +12,11 @@ import dev.weir.core.sample.UnusedByGroup.Counts;
 import dev.weir.engine.result.UnusedGroupsRecord;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
+import dev.weir.gateway.budget.BudgetView;
+import dev.weir.gateway.budget.Standing;
 import dev.weir.gateway.health.SilentSource;
+import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ServedBound;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -140,13 +144,34 @@ class BudgetsTest {
       }
       job.served.add(window.commit());
 
-      for (JsonNode row : job.served.get(DAILY).json().get("rows")) {
-        String name =
-            URLEncoder.encode(row.at("/group/campaign_id").asText(), StandardCharsets.UTF_8);
+      JsonNode rows = job.served.get(DAILY).json().get("rows");
+      for (JsonNode total :
+          job.served.get(Served.PACING + "totals?last=today&by=campaign_id").json().get("rows")) {
+        for (JsonNode row : rows) {
+          if (row.get("group").equals(total.get("group"))) {
+            assertThat(row.get("spent")).isEqualTo(total.at("/measures/spend"));
+            assertThat(row.get("pace")).isEqualTo(total.at("/pace/spend"));
+          }
+        }
+      }
+      // The total of one campaign hides what it would say of others, as a limited token's row does.
+      BudgetView limited = job.served.budgets.view("daily").orElseThrow();
+      for (Standing row : limited.standingsOf(limited.table().select(GroupFilter.ALL), false)) {
+        String name = URLEncoder.encode(row.group().value(0), StandardCharsets.UTF_8);
         JsonNode total =
-            job.served.get(Served.PACING + "totals?last=today&campaign_id=" + name).json();
-        assertThat(row.get("spent")).isEqualTo(total.at("/rows/0/measures/spend"));
-        assertThat(row.get("pace")).isEqualTo(total.at("/rows/0/pace/spend"));
+            job.served
+                .get(Served.PACING + "totals?last=today&campaign_id=" + name)
+                .json()
+                .at("/rows/0");
+        JsonNode spend = total.at("/measures/spend");
+        assertThat(row.spending().spent())
+            .isEqualTo(
+                new ServedBound(
+                    spend.get("estimate").asDouble(),
+                    spend.get("low").asDouble(),
+                    spend.get("high").asDouble(Double.POSITIVE_INFINITY)));
+        assertThat(row.spending().pace())
+            .isLessThanOrEqualTo(total.at("/pace/spend").asDouble(Double.POSITIVE_INFINITY));
       }
     }
   }
