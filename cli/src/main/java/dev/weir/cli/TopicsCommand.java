@@ -21,8 +21,8 @@ import picocli.CommandLine.Spec;
     footer =
         "It needs no broker. The output is a shell script for an administrator, whose arguments "
             + "go to each of Kafka's tools. Nodes then need no right to create topics, even for a "
-            + "change of the job. Run it again if you add a source, or add or change a table that "
-            + "follows a topic.")
+            + "change of the job. Run it again if you add a broker or a source, or add or change a "
+            + "table that follows a topic.")
 final class TopicsCommand implements Callable<Integer> {
   private static final String HEAD =
       """
@@ -31,6 +31,15 @@ final class TopicsCommand implements Callable<Integer> {
       #   sh THIS_FILE --bootstrap-server HOST:9092 --command-config admin.properties
       # If the cluster refuses a setting, drop it, unless it is cleanup.policy or message.timestamp.type.
       set -e
+      """;
+
+  private static final String CLOCKS =
+      """
+
+      # A topic on each broker, by which nodes compare the brokers' clocks. Without these, one broker gives the time.
+      for broker in $(kafka-broker-api-versions.sh "$@" | sed -n 's/.*(id: \\([0-9]*\\) .*/\\1/p'); do
+        %s "$@" || true
+      done\
       """;
 
   private static final String RIGHTS =
@@ -80,6 +89,7 @@ final class TopicsCommand implements Callable<Integer> {
         .topics()
         .forEach(
             its -> out.println(JobSetup.creation(its, Optional.ofNullable(replicas)) + " \"$@\""));
+    out.println(CLOCKS.formatted(setup.creationOfClock("broker")));
     out.println(RIGHTS);
     setup.rights().forEach(its -> out.println(its.command(principal) + " \"$@\""));
     out.println(OPTIONAL.formatted(principal));

@@ -13,7 +13,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 /**
  * The metadata of a partition's committed offset, as JSON.
  *
- * @param job the {@link JobManifest#id} of the version, since an earlier job may have had its group
+ * @param job the {@link JobManifest#workId} of the version, since an earlier job may have had its
+ *     group
  * @param handedOverIn the group's generation, if this is its writer's last for the partition;
  *     otherwise null
  */
@@ -25,10 +26,15 @@ public record CommittedCheckpoint(
     Optional<Checkpoint> checkpointIn(String text, JobManifest version);
   }
 
-  /** Empty unless this version of the job wrote it, as after an offset was reset by hand. */
+  /** Empty unless this release wrote it for this version, as after an offset was reset by hand. */
   public static Optional<CommittedCheckpoint> parse(String metadata, JobManifest version) {
+    return parse(metadata, version.workId());
+  }
+
+  /** Empty unless it was written with an id. */
+  public static Optional<CommittedCheckpoint> parse(String metadata, String workId) {
     return JsonRecords.parse(metadata.getBytes(UTF_8), CommittedCheckpoint.class)
-        .filter(found -> version.id().equals(found.job))
+        .filter(found -> workId.equals(found.job))
         .filter(found -> found.at != null && found.at.topicId() != null);
   }
 

@@ -15,7 +15,8 @@ public enum Misreading {
   SPLIT_CHARACTER("a REGEXP_REPLACE that may split an emoji", false),
   UNTAKEN_GROUP("a REGEXP_EXTRACT of a group that is repeated {0} times", false),
   WRONG_ROW("the rows of a followed table", false),
-  REGISTERED_PROTOBUF("Protobuf from a registry", false),
+  REGISTERED_SCHEMA("events with a schema from a registry", false),
+  JSON_IN_TEXT("an optional field whose path may meet JSON in text", false),
   UNCERTAIN_CUT("where windows by arrival begin and end", false),
   REPEATED_HOUR("local times in the hour that occurs twice", false),
   ALIAS_BEFORE_JOIN("an ANTI JOIN, as an inner one", false),
@@ -27,6 +28,7 @@ public enum Misreading {
   CONSTANT_SUM("a filtered SUM of a constant", true),
   IGNORED_VIEW("a view that is joined or defined twice", true),
   TABLE_NUMBER("a table whose CSV has an unclear number or time", true),
+  FAULTY_PATTERN("a TO_TIMESTAMP whose pattern does not make a time", true),
   /** Only for one window: see {@link Job#withMisreadPanes}. */
   PANES("some of the window's events", true);
 

@@ -13,9 +13,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.ElectionType;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -161,17 +163,35 @@ final class ClockPartitionAssigner {
                 use(spec);
               } else if (refusal instanceof TopicExistsException) {
                 useIfANodeMade(spec);
-              } else if (!(refusal instanceof RetriableException)
-                  && refusedTopics.add(spec.name())) {
+              } else if (!(refusal instanceof RetriableException)) {
+                useIfAnAdministratorMade(spec, broker, refusal);
+              }
+            });
+  }
+
+  /** Kafka refuses a user who may create no topic even if the topic exists. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
+  private void useIfAnAdministratorMade(TopicSpec spec, int broker, Throwable refusal) {
+    settingsOf(spec)
+        .whenComplete(
+            (config, failure) -> {
+              if (config != null && spec.wasUsedFor(config)) {
+                use(spec);
+              } else if (refusedTopics.add(spec.name())) {
                 LOG.atLevel(ofRefusals)
                     .log(
-                        "The clock of broker {} cannot be read, since Kafka refused topic {} ({}). Allow that, or Alter on topic {}",
+                        "The clock of broker {} cannot be read, since Kafka refused topic {} ({}). Run what 'weir topics' prints, or allow Alter on topic {}",
                         broker,
                         spec.name(),
                         refusal.getMessage(),
                         topic);
               }
             });
+  }
+
+  private KafkaFuture<Config> settingsOf(TopicSpec spec) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, spec.name());
+    return admin.describeConfigs(List.of(resource)).values().get(resource);
   }
 
   private void use(TopicSpec spec) {
@@ -182,11 +202,7 @@ final class ClockPartitionAssigner {
   /** Another node usually has, but another program's topic may have that name. */
   @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
   private void useIfANodeMade(TopicSpec spec) {
-    var resource = new ConfigResource(ConfigResource.Type.TOPIC, spec.name());
-    admin
-        .describeConfigs(List.of(resource))
-        .values()
-        .get(resource)
+    settingsOf(spec)
         .whenComplete(
             (config, refusal) -> {
               if (refusal instanceof AuthorizationException

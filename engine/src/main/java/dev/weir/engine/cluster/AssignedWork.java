@@ -144,7 +144,8 @@ public final class AssignedWork {
     readerThreads
         .takeCheckpoints()
         .forEach(
-            (p, at) -> reached.put(p, new CommittedCheckpoint(context.manifest().id(), at, null)));
+            (p, at) ->
+                reached.put(p, new CommittedCheckpoint(context.manifest().workId(), at, null)));
     return reached;
   }
 
@@ -156,6 +157,6 @@ public final class AssignedWork {
   }
 
   private CommittedCheckpoint handedOver(Checkpoint at) {
-    return new CommittedCheckpoint(context.manifest().id(), at, assignment.generation());
+    return new CommittedCheckpoint(context.manifest().workId(), at, assignment.generation());
   }
 }

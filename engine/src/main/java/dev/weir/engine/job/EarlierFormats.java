@@ -17,8 +17,16 @@ public interface EarlierFormats {
     return Migrations.of(EarlierFormats.class).orElseThrow();
   }
 
-  /** Those that every version of its format has. */
+  /** Those that every version of its format has, and those that it has kept. */
   Set<JobTrait> traitsOf(JobManifest version);
+
+  /**
+   * What the next version keeps of it: its meaning, and any more without which its text is refused.
+   */
+  Set<JobTrait> traitsAfter(JobManifest version);
+
+  /** Whether its nodes keep to their seal if the next version writes to the same ledger. */
+  boolean mayShareLedger(JobManifest version);
 
   /** What a text means as the file of such a version, or of one that has kept its traits. */
   Job read(String jobFile, JobManifest version);

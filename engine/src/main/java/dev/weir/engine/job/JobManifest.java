@@ -83,7 +83,7 @@ public record JobManifest(
    * misread, and convert what is stored in {@link EarlierFormats}. Every later manifest must keep
    * the members {@code format} and {@code job_version}.
    */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   /** By job file, since an id is asked for each record and a file may be large. */
   private static final Map<String, String> DIGESTS =
@@ -163,11 +163,16 @@ public record JobManifest(
   }
 
   /**
-   * What this version's records in a topic carry as their id. If an earlier release began it, that
+   * The id on this version's partials, plans and checkpoints. If an earlier release began it, that
    * release's unfinished work has another, and so is done again.
    */
+  public String workId() {
+    return isOfEarlierFormat() ? id() + "-" + FORMAT : id();
+  }
+
+  /** What this version's records in a topic carry as their id. */
   public String idIn(String topic) {
-    return isOfEarlierFormat() && TopicNames.isScratch(topic) ? id() + "-" + FORMAT : id();
+    return TopicNames.isScratch(topic) ? workId() : id();
   }
 
   /** Whether a record in one of this version's own topics is from a node of another job. */
@@ -287,18 +292,15 @@ public record JobManifest(
         false);
   }
 
-  /** Its file as the first version on another cluster, which has yet to be told of its input. */
+  /**
+   * Its file, in the newest format, as the first version on another cluster. It has yet to be told
+   * of its input.
+   */
   public JobManifest movedAs(int number, long fromMs, long newSeed) {
+    Set<JobTrait> traits = isOfEarlierFormat() ? EarlierFormats.get().traitsAfter(this) : kept;
     return new JobManifest(
-        jobFile, fromMs, newSeed, shards, null, format, null, number, pinned, null, kept, 1, true);
-  }
-
-  /** Throws unless this build could go on with it as it is. */
-  public void requireUpgraded() {
-    if (isOfEarlierFormat()) {
-      throw new SetupException(
-          "An earlier release runs this job. Upgrade it, and let it publish a window first.");
-    }
+        jobFile, fromMs, newSeed, shards, null, FORMAT, null, number, pinned, null, traits, 1,
+        true);
   }
 
   /** Its names, given those of any version of the job. */

@@ -58,7 +58,6 @@ public record SavedJob(
 
   /** Call it once the rollups are read, so that it has every note that bears on them. */
   public static SavedJob read(KafkaSettings kafka, JobHistory history, long untilMs) {
-    history.at(untilMs).requireUpgraded();
     var topics = new TopicNames(history.outline(history.latest()).namespace());
     var findings = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
     List<Note> notes = new ArrayList<>();

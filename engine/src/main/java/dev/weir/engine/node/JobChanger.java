@@ -14,6 +14,7 @@ import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.CompiledJobVersions;
+import dev.weir.engine.job.EarlierFormats;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.merge.JobVersionSealer;
@@ -422,8 +423,8 @@ public final class JobChanger {
   }
 
   /**
-   * If Kafka refuses a version topics of its own, it uses those of the one before. An upgrade
-   * cannot, since an earlier release's nodes must understand all that is in their ledger.
+   * If Kafka refuses a version topics of its own, it uses those of the one before. In an upgrade,
+   * the earlier release's nodes must be able to share their ledger.
    *
    * @return what makes a manifest say so
    */
@@ -432,7 +433,8 @@ public final class JobChanger {
       createTopics(next, job);
       return UnaryOperator.identity();
     } catch (SetupException refusal) {
-      if (last.isOfEarlierFormat() || !(refusal.getCause() instanceof AuthorizationException)) {
+      boolean mayShare = !last.isOfEarlierFormat() || EarlierFormats.get().mayShareLedger(last);
+      if (!mayShare || !(refusal.getCause() instanceof AuthorizationException)) {
         throw refusal;
       }
       createTopics(next.inTopicsOf(last), job);

@@ -114,7 +114,18 @@ public final class JobSetup {
             spec.name(),
             spec.partitions(),
             replicas.map(count -> " --replication-factor " + count).orElse(""),
-            settings.entrySet().stream().map(its -> " --config " + its).collect(joining()));
+            optionsFor(settings));
+  }
+
+  /** The same for the topic that gives one broker's clock, whose id is in a shell's variable. */
+  public String creationOfClock(String variable) {
+    return "kafka-topics.sh --create --if-not-exists --topic \"%1$s-$%2$s\" --replica-assignment \"$%2$s\"%3$s"
+        .formatted(
+            names.clock(), variable, optionsFor(TopicSpec.ofClock(names.clock()).settings()));
+  }
+
+  private static String optionsFor(Map<String, String> settings) {
+    return settings.entrySet().stream().map(its -> " --config " + its).collect(joining());
   }
 
   /** The topics that are absent, and that this user may not create. */

@@ -65,7 +65,8 @@ class ClockPartitionAssignerTest {
             Proxy.newProxyInstance(
                 Admin.class.getClassLoader(),
                 new Class<?>[] {Admin.class},
-                (proxy, method, arguments) -> answers.next());
+                (proxy, method, arguments) ->
+                    method.getName().equals("createTopics") ? answers.next() : described(Map.of()));
     var assigner = new ClockPartitionAssigner(admin, new TopicNames("weir"));
     assigner.hasTopicFor(3, 0);
     assertThat(assigner.wasRefused()).isTrue();
@@ -78,13 +79,21 @@ class ClockPartitionAssignerTest {
 
   @Test
   void aTopicThatAlreadyHasThatNameIsUsedOnlyIfANodeMadeIt() {
-    assertThat(usedIfOneExistsWith(TopicSpec.ofClock("any").settings())).hasSize(1);
-    assertThat(usedIfOneExistsWith(Map.of("message.timestamp.type", "LogAppendTime"))).isEmpty();
+    var exists = new TopicExistsException("It exists");
+
+    assertThat(usedAfter(exists, TopicSpec.ofClock("any").settings())).hasSize(1);
+    assertThat(usedAfter(exists, Map.of("message.timestamp.type", "LogAppendTime"))).isEmpty();
   }
 
-  private static Set<String> usedIfOneExistsWith(Map<String, String> settings) {
-    var exists = new KafkaFutureImpl<CreateTopicsResult.TopicMetadataAndConfig>();
-    exists.completeExceptionally(new TopicExistsException("It exists"));
+  @Test
+  void oneThatAnAdministratorMadeIsUsedThoughNodesMayCreateNone() {
+    var forbidden = new TopicAuthorizationException("No right to create");
+
+    assertThat(usedAfter(forbidden, TopicSpec.ofClock("any").settings())).hasSize(1);
+    assertThat(usedAfter(forbidden, Map.of("message.timestamp.type", "LogAppendTime"))).isEmpty();
+  }
+
+  private static DescribeConfigsResult described(Map<String, String> settings) {
     var own = ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG;
     List<ConfigEntry> entries = new ArrayList<>();
     settings.forEach(
@@ -94,6 +103,12 @@ class ClockPartitionAssignerTest {
         Map.of(
             new ConfigResource(ConfigResource.Type.TOPIC, "weir.clock-3"),
             KafkaFuture.completedFuture(new Config(entries)));
+    return new DescribeConfigsResult(described) {};
+  }
+
+  private static Set<String> usedAfter(Exception refusal, Map<String, String> settings) {
+    var exists = new KafkaFutureImpl<CreateTopicsResult.TopicMetadataAndConfig>();
+    exists.completeExceptionally(refusal);
     Admin admin =
         (Admin)
             Proxy.newProxyInstance(
@@ -102,7 +117,7 @@ class ClockPartitionAssignerTest {
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
                       case "createTopics" -> new CreateTopicsResult(Map.of("any", exists)) {};
-                      case "describeConfigs" -> new DescribeConfigsResult(described) {};
+                      case "describeConfigs" -> described(settings);
                       default -> refuse();
                     });
     var assigner = new ClockPartitionAssigner(admin, new TopicNames("weir"));

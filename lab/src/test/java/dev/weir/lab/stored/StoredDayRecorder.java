@@ -29,10 +29,12 @@ import org.apache.kafka.common.TopicPartition;
  * StoredJobRecorder}.
  *
  * <p>The answers are for a day's last quarter of an hour, in which the table changes. After
- * midnight the broker restarts unwatched, just after it took {@link #EVENTS_IN_DOUBT}.
+ * midnight the totals are saved in {@link #COPY}. The broker then restarts unwatched, just after it
+ * took {@link #EVENTS_IN_DOUBT}.
  */
 final class StoredDayRecorder {
   static final String TABLE = "owners";
+  static final String COPY = "copy";
   static final int EVENTS_IN_DOUBT = 30;
 
   private static final long MINUTE_MS = 60_000;
@@ -61,6 +63,7 @@ final class StoredDayRecorder {
         answers.put(query, job.answer(query, fromMs, toMs));
       }
       awaitRollups(job);
+      StoredJob.succeed(job.weir("totals", "save", "--to", fixture.resolve(COPY)));
       node.stop(PATIENCE);
 
       raiseDoubt(job, file);

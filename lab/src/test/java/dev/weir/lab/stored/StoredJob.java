@@ -25,8 +25,17 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.Resource;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A job on a broker of its own, run by any build of Weir and at any time in the past. */
@@ -59,12 +68,22 @@ final class StoredJob implements AutoCloseable {
 
   /** The broker is not started. Every process will have a clock that is {@code behindMs} slow. */
   StoredJob(Path folder, Path launcher, long behindMs) {
+    this(folder, launcher, behindMs, Map.of());
+  }
+
+  private StoredJob(Path folder, Path launcher, long behindMs, Map<String, String> ofBroker) {
     this.folder = folder;
     this.launcher = launcher;
     this.behindMs = behindMs;
     clock = new SkewableHostClock(folder.resolve("clock"));
     clock.shift(-behindMs / 1e3);
-    kafka = LocalKafka.in(folder).heap("512m").flushed().prefix(id -> clock.prefix()).build();
+    kafka =
+        LocalKafka.in(folder)
+            .heap("512m")
+            .flushed()
+            .prefix(id -> clock.prefix())
+            .configure((any, all) -> all.putAll(ofBroker))
+            .build();
   }
 
   static Path fixture(String name) {
@@ -77,9 +96,39 @@ final class StoredJob implements AutoCloseable {
 
   /** Starts a fixture's broker, at a time so long after it stopped. */
   static StoredJob open(Path folder, Path fixture, long stoppedForMs) throws IOException {
+    return open(folder, fixture, stoppedForMs, Map.of());
+  }
+
+  /** The same, but nobody may create the topics of another version. */
+  static StoredJob openLockedDown(Path folder, Path fixture, long stoppedForMs) throws IOException {
+    var ofBroker =
+        Map.of(
+            "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+            "allow.everyone.if.no.acl.found", "true");
+    StoredJob job = open(folder, fixture, stoppedForMs, ofBroker);
+    var rules =
+        List.of(
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW),
+            new AccessControlEntry("User:*", "*", AclOperation.CREATE, AclPermissionType.DENY));
+    var bindings =
+        Stream.of(
+                new ResourcePattern(
+                    ResourceType.CLUSTER, Resource.CLUSTER_NAME, PatternType.LITERAL),
+                new ResourcePattern(ResourceType.TOPIC, "weir.v", PatternType.PREFIXED))
+            .flatMap(resource -> rules.stream().map(rule -> new AclBinding(resource, rule)));
+    try (Admin admin = job.kafka.settings().admin()) {
+      KafkaFutures.await(admin.createAcls(bindings.toList()).all());
+    }
+    return job;
+  }
+
+  private static StoredJob open(
+      Path folder, Path fixture, long stoppedForMs, Map<String, String> ofBroker)
+      throws IOException {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
     long behindMs = System.currentTimeMillis() - answersIn(fixture).stoppedMs() - stoppedForMs;
-    var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs);
+    var job =
+        new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs, ofBroker);
     job.tar("-xzf", fixture.resolve(DISK));
     job.startKafka();
     return job;
@@ -138,8 +187,13 @@ final class StoredJob implements AutoCloseable {
   }
 
   ChildProcess weir(String command, Object... options) {
-    Stream<Object> words = Stream.of(launcher, command, "--bootstrap", kafka.bootstrap());
-    return start(Stream.of(clock.prefix().stream(), words, Stream.of(options)).flatMap(s -> s));
+    return start(
+        Stream.of(
+                clock.prefix().stream(),
+                Stream.of(launcher, command),
+                Stream.of(options),
+                Stream.of("--bootstrap", kafka.bootstrap()))
+            .flatMap(words -> words));
   }
 
   static String succeed(ChildProcess command) {

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What earlier builds stored opens whole. Each fixture is a broker's disk, from {@link
@@ -340,8 +341,17 @@ class StoredJobsIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-4-day, true", "format-5-day, false"})
-  void rollupsADoubtAndATableOpenWhole(String name, boolean isJoinUnverified) throws Exception {
+  @ValueSource(strings = {"format-4-day", "format-5-day"})
+  void rollupsADoubtAndATableOpenWhole(String name) throws Exception {
+    assertADayOpensWhole(name, /* isJoinUnverified= */ true);
+  }
+
+  @Test
+  void soDoThoseOfFormat6WithAQueryThatDropsCopies() throws Exception {
+    assertADayOpensWhole("format-6-day", /* isJoinUnverified= */ false);
+  }
+
+  private void assertADayOpensWhole(String name, boolean isJoinUnverified) throws Exception {
     Path fixture = fixture(name);
     Answers then = answersIn(fixture);
     try (StoredJob job = StoredJob.open(folder, fixture, STOPPED_FOR_MS)) {
@@ -366,7 +376,7 @@ class StoredJobsIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-4-day, true", "format-5-day, false"})
+  @CsvSource({"format-4-day, true", "format-5-day, true", "format-6-day, false"})
   void rollupsAloneGiveTheBills(String name, boolean isJoinUnverified) throws Exception {
     Path fixture = fixture(name);
     Answers then = answersIn(fixture);
@@ -388,7 +398,7 @@ class StoredJobsIT {
       }
 
       assertThat(then.queries())
-          .hasSize(2)
+          .hasSizeGreaterThanOrEqualTo(2)
           .allSatisfy(
               (query, answer) -> {
                 assertThat(job.exactTotals(query, then.fromMs(), then.toMs()))

@@ -37,34 +37,48 @@ class UpgradeIT {
   @Test
   void aDeathAtEachStepLeavesAllOrNothingAndWorkInHandIsFinishedOnce() throws IOException {
     Path fixture = StoredJob.fixture("format-5-backlog");
-    Answers then = StoredJob.answersIn(fixture);
     try (StoredJob job = StoredJob.open(folder, fixture, STOPPED_FOR_MS)) {
-      assertThat(historyOf(job).unfinished()).hasSize(2);
-      assertThat(windowsIn(job, TOPICS.results()))
-          .anyMatch(window -> !window.reasons().isEmpty() && window.startMs() >= then.fromMs())
-          .noneMatch(window -> window.endMs() >= then.toMs());
-
-      for (Step step : Step.values()) {
-        upgradeAndDie(job, step);
-        if (step != Step.COMMITTED) {
-          assertThat(historyOf(job).versions()).as(step.name()).hasSize(2);
-        }
-      }
-      await().atMost(PATIENCE).until(() -> historyOf(job).latest().format() == JobManifest.FORMAT);
-      // Kafka restarted unwatched, and could have lost late events of the query in event time.
-      succeed(job.weir("accept"));
-      job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
-
-      assertThat(then.queries())
-          .hasSize(2)
-          .allSatisfy(
-              (query, answer) ->
-                  assertThat(job.answer(query, then.fromMs(), then.toMs()).bill())
-                      .isEqualTo(answer.bill()));
-      assertThat(historyOf(job).versions()).hasSize(3);
-      assertEachWindowIsPublishedOnce(job, then.toMs());
-      succeed(job.weir("verify", "--job", fixture.resolve("job.yaml"), "--to", then.toMs()));
+      assertUpgradesThroughDeaths(job, fixture, 2, 4);
     }
+  }
+
+  @Test
+  void soItDoesFromFormat6WhereNodesMayCreateNoTopic() throws IOException {
+    Path fixture = StoredJob.fixture("format-6-backlog");
+    try (StoredJob job = StoredJob.openLockedDown(folder, fixture, STOPPED_FOR_MS)) {
+      assertUpgradesThroughDeaths(job, fixture, 3, 6);
+      assertThat(historyOf(job).latest().topicsOf()).isEqualTo(2);
+    }
+  }
+
+  private void assertUpgradesThroughDeaths(StoredJob job, Path fixture, int bills, int streams)
+      throws IOException {
+    Answers then = StoredJob.answersIn(fixture);
+    assertThat(historyOf(job).unfinished()).hasSize(2);
+    assertThat(windowsIn(job, TOPICS.results()))
+        .anyMatch(window -> !window.reasons().isEmpty() && window.startMs() >= then.fromMs())
+        .noneMatch(window -> window.endMs() >= then.toMs());
+
+    for (Step step : Step.values()) {
+      upgradeAndDie(job, step);
+      if (step != Step.COMMITTED) {
+        assertThat(historyOf(job).versions()).as(step.name()).hasSize(2);
+      }
+    }
+    await().atMost(PATIENCE).until(() -> historyOf(job).latest().format() == JobManifest.FORMAT);
+    // Kafka restarted unwatched, and could have lost late events of the query in event time.
+    succeed(job.weir("accept"));
+    job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
+
+    assertThat(then.queries())
+        .hasSize(bills)
+        .allSatisfy(
+            (query, answer) ->
+                assertThat(job.answer(query, then.fromMs(), then.toMs()).bill())
+                    .isEqualTo(answer.bill()));
+    assertThat(historyOf(job).versions()).hasSize(3);
+    assertEachWindowIsPublishedOnce(job, then.toMs(), streams);
+    succeed(job.weir("verify", "--job", fixture.resolve("job.yaml"), "--to", then.toMs()));
   }
 
   @Test
@@ -77,7 +91,7 @@ class UpgradeIT {
       job.startNode(fixture.resolve("job.yaml"), "reader");
       job.startNode(fixture.resolve("job.yaml"), "merger,gateway");
 
-      assertEachWindowIsPublishedOnce(job, endMs);
+      assertEachWindowIsPublishedOnce(job, endMs, 4);
       assertThat(historyOf(job).versions()).hasSize(2);
       succeed(job.weir("accept"));
       Object[] range = {"--query=pacing", "--from", then.toMs(), "--to", endMs};
@@ -127,6 +141,8 @@ class UpgradeIT {
       assertThat(replay.output()).contains("another version of Weir");
       assertThat(hasRow(job, "again")).isFalse();
 
+      succeed(job.weir("totals", "save", "--to", folder.resolve("copy")));
+
       assertThat(historyOf(job).versions()).hasSize(1);
     }
   }
@@ -147,7 +163,7 @@ class UpgradeIT {
   }
 
   /** Waits until every shard of every query has a result for each window that ends by a time. */
-  private static void assertEachWindowIsPublishedOnce(StoredJob job, long untilMs) {
+  private static void assertEachWindowIsPublishedOnce(StoredJob job, long untilMs, int streams) {
     await()
         .atMost(PATIENCE)
         .untilAsserted(
@@ -160,7 +176,7 @@ class UpgradeIT {
                                     window -> window.query() + " " + window.shard(),
                                     Collectors.mapping(
                                         ShardWindowRecord::endMs, Collectors.toList()))))
-                    .hasSize(4)
+                    .hasSize(streams)
                     .allSatisfy(
                         (stream, endsMs) -> assertAreEvenlySpaced(stream, endsMs, untilMs)));
   }

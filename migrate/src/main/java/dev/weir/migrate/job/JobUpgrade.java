@@ -98,7 +98,7 @@ public final class JobUpgrade {
   private void addVersion(JobHistory history, Consumer<JobChanger.Step> onStep) {
     history.unfinished().forEach(version -> requireResumable(version, history.job(version)));
     JobManifest last = history.latest();
-    var traits = StoredFormats.traitsAfter(last);
+    var traits = EarlierFormats.get().traitsAfter(last);
     Job next = last.next(last.jobFile(), 0, JobManifest.FORMAT, false).keeping(traits).job();
     JobManifest added =
         changer.add(

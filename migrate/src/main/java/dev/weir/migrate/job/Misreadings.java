@@ -19,7 +19,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** Finds each {@link Misreading} in a job of an earlier format. */
-final class Misreadings {
+public final class Misreadings {
 
   private Misreadings() {}
 
@@ -85,7 +85,7 @@ final class Misreadings {
   }
 
   /** Whether a query reads some member of one of its sources. */
-  private static boolean reads(Job job, Query query, BiPredicate<Field, Encoding> test) {
+  public static boolean reads(Job job, Query query, BiPredicate<Field, Encoding> test) {
     Job alone = job.with(List.of(query), job.labelsPerStratum());
     return IntStream.range(0, alone.sources().count())
         .filter(source -> Sources.has(alone.sourcesOf(alone.queries().get(0)), source))

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 
-/** How the job formats 1 to 5 differ from the newest. A manifest with no format has the first. */
+/** How the job formats 1 to 6 differ from the newest. A manifest with no format has the first. */
 public final class StoredFormats implements EarlierFormats {
 
   private static final Set<JobTrait> UP_TO_FORMAT_2 =
@@ -55,6 +55,7 @@ public final class StoredFormats implements EarlierFormats {
     Set<JobTrait> traits = EnumSet.noneOf(JobTrait.class);
     List<Set<JobTrait>> byLastFormat = List.of(UP_TO_FORMAT_2, UP_TO_FORMAT_3, UP_TO_FORMAT_4);
     byLastFormat.stream().skip(Math.max(0, version.format() - 2)).forEach(traits::addAll);
+    traits.addAll(version.kept());
     return traits;
   }
 
@@ -76,11 +77,8 @@ public final class StoredFormats implements EarlierFormats {
     return job.withMisreadings(Misreadings.of(job, jobFile, version.format(), inSql));
   }
 
-  /**
-   * What the next version keeps of an old one: its meaning, and any more without which its text is
-   * refused.
-   */
-  static Set<JobTrait> traitsAfter(JobManifest version) {
+  @Override
+  public Set<JobTrait> traitsAfter(JobManifest version) {
     Set<JobTrait> meaning = EnumSet.copyOf(MEANING);
     meaning.retainAll(version.traits());
     for (Set<JobTrait> traits : List.of(meaning, plus(meaning, JobTrait.UNCHECKED))) {
@@ -104,6 +102,12 @@ public final class StoredFormats implements EarlierFormats {
     Set<JobTrait> all = EnumSet.of(another);
     all.addAll(traits);
     return all;
+  }
+
+  /** From format 4 on, a node passes over a record of its ledger that has another key or id. */
+  @Override
+  public boolean mayShareLedger(JobManifest version) {
+    return version.format() >= 4;
   }
 
   @Override

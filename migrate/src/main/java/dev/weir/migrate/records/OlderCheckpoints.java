@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads the text of an offset that job formats up to 5 committed. */
+/** Reads the text of an offset that earlier job formats committed. */
 public final class OlderCheckpoints implements CommittedCheckpoint.OlderText {
   /** The version's first window and seed, a checkpoint's fields, and perhaps a handover's mark. */
   private static final Pattern TEXT =
@@ -18,6 +18,12 @@ public final class OlderCheckpoints implements CommittedCheckpoint.OlderText {
 
   @Override
   public Optional<Checkpoint> checkpointIn(String text, JobManifest version) {
+    return CommittedCheckpoint.parse(text, version.id())
+        .map(CommittedCheckpoint::at)
+        .or(() -> upToFormat5(text, version));
+  }
+
+  private static Optional<Checkpoint> upToFormat5(String text, JobManifest version) {
     Matcher parts = TEXT.matcher(text);
     if (!parts.matches()
         || !parts.group(1).equals(version.firstWindowMs() + "/" + version.seed())) {

@@ -12,6 +12,7 @@ import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.job.UnverifiedWindows;
 import dev.weir.engine.job.UnverifiedWindows.Suspicion;
+import dev.weir.migrate.job.Misreadings;
 import dev.weir.query.table.FollowedTable;
 import java.time.Instant;
 import java.time.zone.ZoneOffsetTransition;
@@ -35,7 +36,7 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
 
   @Override
   public List<Suspicion> suspicions(JobHistory history, JobManifest version) {
-    if (version.format() > 5) {
+    if (!version.isOfEarlierFormat() && version.kept().isEmpty()) {
       return List.of();
     }
     Job outline = history.outline(version);
@@ -51,7 +52,9 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
     return Stream.concat(
         causes(version, outline, query).stream()
             .map(cause -> new Suspicion(query, cause, fromMs, endMs)),
-        repeatedHours(outline, query, version.firstWindowMs(), endMs));
+        version.format() > 5
+            ? Stream.empty()
+            : repeatedHours(outline, query, version.firstWindowMs(), endMs));
   }
 
   /** Such a time got the earlier of its two offsets. Its event is taken to come within a day. */
@@ -83,12 +86,17 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
   private static Set<Misreading> causes(JobManifest version, Job outline, Query query) {
     Set<Misreading> causes = EnumSet.noneOf(Misreading.class);
     causes.addAll(outline.misreadings().getOrDefault(query.name(), Set.of()));
-    if (version.format() < 5 && !FollowedTable.joinedBy(outline, query).isEmpty()) {
+    if (version.format() > 5) {
+      return causes; // Only those that its file has kept.
+    }
+    if (!FollowedTable.joinedBy(outline, query).isEmpty()) {
       causes.add(Misreading.WRONG_ROW);
     }
-    if (version.format() < 5
-        && sourcesOf(outline, query).anyMatch(PastMistakes::isRegisteredProtobuf)) {
-      causes.add(Misreading.REGISTERED_PROTOBUF);
+    if (sourcesOf(outline, query).anyMatch(its -> its.encoding().registry().isPresent())) {
+      causes.add(Misreading.REGISTERED_SCHEMA);
+    }
+    if (Misreadings.reads(outline, query, PastMistakes::mayMeetJsonInText)) {
+      causes.add(Misreading.JSON_IN_TEXT);
     }
     if (version.format() < 4 && version.arrival() != null) {
       causes.add(Misreading.UNCERTAIN_CUT);
@@ -102,7 +110,8 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
     if (!formulas.isEmpty() && ANTI_JOIN.matcher(version.jobFile()).find()) {
       causes.add(Misreading.ALIAS_BEFORE_JOIN);
     }
-    if (formulas.stream().anyMatch(OlderTimePatterns::mayDropAPart)) {
+    if (!causes.contains(Misreading.FAULTY_PATTERN)
+        && formulas.stream().anyMatch(OlderTimePatterns::mayDropAPart)) {
       causes.add(Misreading.PATTERN_WITH_GAPS);
     }
     return causes;
@@ -114,8 +123,8 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
         .mapToObj(source -> SourceJobs.of(job, source));
   }
 
-  private static boolean isRegisteredProtobuf(Job source) {
-    return source.encoding().kind() == Encoding.Kind.PROTOBUF
-        && source.encoding().registry().isPresent();
+  /** That was read as null, which only an optional field took for a value. */
+  private static boolean mayMeetJsonInText(Field member, Encoding encoding) {
+    return encoding.kind() == Encoding.Kind.JSON && member.optional() && member.path().size() > 1;
   }
 }

@@ -31,9 +31,15 @@ class UnverifiedWindowsTest {
       """
       topic: t
       %s
-      fields: {g: {type: text}, a: {type: timestamp}, b: {type: timestamp, zone: Europe/Berlin}}
+      fields:
+        g: {type: text}
+        a: {type: timestamp}
+        b: {type: timestamp, zone: Europe/Berlin}
+        maybe: {type: text, path: ext.maybe, optional: true}
+        surely: {type: text, path: ext.surely}
       tables:
         owners: {topic: owners, columns: {id: {type: text}, name: {type: text}}}
+        fixed: {columns: {id: {type: text}}, rows: [[x]]}
       queries:
         p: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)"}
         q: {sql: "SELECT %s GROUP BY TUMBLE(INTERVAL '100' SECOND)"}
@@ -48,9 +54,14 @@ class UnverifiedWindowsTest {
           """
           4 | COUNT(*) FROM t |
           4 | COUNT(*) FROM t JOIN owners ON g = owners.id | WRONG_ROW
-          5 | COUNT(*) FROM t JOIN owners ON g = owners.id |
+          5 | COUNT(*) FROM t JOIN owners ON g = owners.id | WRONG_ROW
+          6 | COUNT(*) FROM t JOIN owners ON g = owners.id |
+          5 | COUNT(*) FROM t |
+          5 | COUNT(*) FROM t WHERE maybe = 'x' | JSON_IN_TEXT
+          5 | COUNT(*) FROM t WHERE surely = 'x' |
+          6 | COUNT(*) FROM t WHERE maybe = 'x' |
           4 | SUM(TIMESTAMPDIFF(MILLISECOND, a, a)) FROM t | SUBSECOND_DIFFERENCE
-          5 | COUNT(*) FROM t ANTI JOIN owners ON g = owners.id | ALIAS_BEFORE_JOIN
+          5 | COUNT(*) FROM t ANTI JOIN fixed ON g = fixed.id | ALIAS_BEFORE_JOIN
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd hh:mm') > a | PATTERN_WITH_GAPS
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'YYYY-MM-dd') > a | PATTERN_WITH_GAPS
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'dd/MM/yyyy hh:mm a') > a |
@@ -76,8 +87,8 @@ class UnverifiedWindowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"protobuf, 4, true", "protobuf, 5, false", "avro, 4, false"})
-  void soIsOneThatReadARegistrysProtobuf(String encoding, int format, boolean isUnverified) {
+  @CsvSource({"protobuf, 4, true", "protobuf, 5, true", "avro, 5, true", "avro, 6, false"})
+  void soIsOneThatReadARegistrysSchemas(String encoding, int format, boolean isUnverified) {
     String settings = "format: %s\nregistry: http://localhost:1".formatted(encoding);
 
     assertThat(upgraded(settings, JOIN, format, 0, 50_000).unverified().anyIn("p", 1, 0, 1))

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.Misreading;
+import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,12 +38,12 @@ class StoredFormatsTest {
   private static JobManifest upgraded(JobManifest old) {
     var next =
         old.next(old.jobFile(), 10_000, JobManifest.FORMAT, false)
-            .keeping(StoredFormats.traitsAfter(old));
+            .keeping(new StoredFormats().traitsAfter(old));
     return JobManifest.parse(JsonRecords.write(next)).orElseThrow();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {4, 5, 6})
   void anOrdinaryJobOfALateFormatBecomesWhatItsFileGivesAsANewOne(int format) {
     String file = JobFile.defaultText();
 
@@ -59,6 +61,42 @@ class StoredFormatsTest {
         .contains(JobTrait.ONE_VALIDITY, JobTrait.STRICT_VALUES)
         .doesNotContain(JobTrait.UNNAMED_RECORDS, JobTrait.UNUSED_IN_TOTAL, JobTrait.UNCHECKED);
     assertThat(job.summedFields()).hasSize(sums).hasSameSizeAs(old.job().summedFields());
+  }
+
+  @Test
+  void theMeaningThatFormat6KeptOfAnEarlierJobIsKeptAgain() {
+    String file = file("min: 0", "SUM(v)");
+    var meaning = new StoredFormats().traitsAfter(stored(file, 3));
+    JobManifest old = stored(file, 6).keeping(meaning);
+
+    assertThat(old.traits()).isEqualTo(meaning).contains(JobTrait.ONE_VALIDITY);
+    assertThat(upgraded(old).job()).isEqualTo(old.job());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 6})
+  void aJobThatIsLoadedElsewhereGoesOnAsIfItWereUpgraded(int format) {
+    JobManifest old = stored(file("min: 0", "SUM(v)"), format);
+
+    JobManifest moved = old.movedAs(2, 10_000, 8);
+
+    assertThat(moved.format()).isEqualTo(JobManifest.FORMAT);
+    assertThat(moved.job()).isEqualTo(upgraded(old).job());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aPatternThatMakesNoTimeStaysMisreadAfterTheUpgrade(int format) {
+    String month = "SUM(v) FILTER (WHERE MONTH(TO_TIMESTAMP(g, 'yyyy-MM-dd HH:MM')) = 3)";
+    JobManifest next = upgraded(stored(file("min: 0", month), format));
+    Job job = next.job();
+
+    assertThat(job.staysMisread(job.query("q"))).isTrue();
+    assertThat(job.isMisread(job.query("n"))).isFalse();
+    var history = JobHistory.of(List.of(stored(next.jobFile(), format), next));
+    assertThat(history.unverified().in("q", 0, 1)).as("so its bills are refused").isNotEmpty();
+    assertThat(history.unverified().in("q", 50_000, 60_000)).isNotEmpty();
+    assertThat(history.unverified().in("n", 0, 60_000)).isEmpty();
   }
 
   @Test

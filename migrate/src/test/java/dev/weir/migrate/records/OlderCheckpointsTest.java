@@ -21,6 +21,17 @@ class OlderCheckpointsTest {
   }
 
   @Test
+  void oneOfFormat6ShowsProgressButIsNotResumedFromSinceItsPartialsAreDiscarded() {
+    JobManifest old = VERSION.next("file", 2000, 6, false);
+    String theirs = new CommittedCheckpoint(old.id(), AT, null).toOffset().metadata();
+    String ours = new CommittedCheckpoint(old.workId(), AT, null).toOffset().metadata();
+
+    assertThat(CommittedCheckpoint.progressIn(theirs, old)).contains(AT);
+    assertThat(CommittedCheckpoint.parse(theirs, old)).isEmpty();
+    assertThat(CommittedCheckpoint.parse(ours, old)).isPresent();
+  }
+
+  @Test
   void todaysSaysWhenItWasHandedOver() {
     String text = new CommittedCheckpoint(VERSION.id(), AT, 4).toOffset().metadata();
 

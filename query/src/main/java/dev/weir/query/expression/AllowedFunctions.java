@@ -9,7 +9,9 @@ import com.google.re2j.PatternSyntaxException;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
@@ -237,24 +239,33 @@ final class AllowedFunctions {
 
   /** Refuses a format in which TO_TIMESTAMP would read other times than were written. */
   static void checkTimeFormats(RexNode expression) {
+    faultsInTimeFormats(expression)
+        .findFirst()
+        .ifPresent(
+            fault -> {
+              throw new ExpressionException(fault);
+            });
+  }
+
+  /** Describes each such format. A stored job may still have one. */
+  static Stream<String> faultsInTimeFormats(RexNode expression) {
     if (!(expression instanceof RexCall call)) {
-      return;
+      return Stream.empty();
     }
+    Optional<String> own = Optional.empty();
     List<RexNode> operands = call.getOperands();
     if (call.getOperator().getName().equals("TO_TIMESTAMP")
         && operands.size() == 2
         && RexUtil.removeCast(operands.get(1)) instanceof RexLiteral format
         && !format.isNull()) {
       String pattern = format.getValueAs(String.class);
-      new TimeFormat(pattern)
-          .faultInReading()
-          .ifPresent(
-              remedy -> {
-                throw new ExpressionException(
-                    "the parts of '" + pattern + "' do not make a time. " + remedy);
-              });
+      own =
+          new TimeFormat(pattern)
+              .faultInReading()
+              .map(remedy -> "the parts of '" + pattern + "' do not make a time. " + remedy);
     }
-    operands.forEach(AllowedFunctions::checkTimeFormats);
+    return Stream.concat(
+        own.stream(), operands.stream().flatMap(AllowedFunctions::faultsInTimeFormats));
   }
 
   /** A bad pattern would otherwise make every event invalid. */

@@ -102,6 +102,9 @@ final class CompiledExpression implements FieldFormula {
     if (mayExtractUntakenGroup(node)) {
       misreadings.add(Misreading.UNTAKEN_GROUP);
     }
+    if (AllowedFunctions.faultsInTimeFormats(node).findAny().isPresent()) {
+      misreadings.add(Misreading.FAULTY_PATTERN);
+    }
     code = compile(translator, computed, fields);
   }
 
