@@ -32,4 +32,4 @@ queries:
     unique: {field: cost_micros, within: 1m}
     sql: >
       SELECT campaign_id, COUNT(*) AS events FROM events
-      GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign_id
+      GROUP BY TUMBLE(INTERVAL '5' SECOND), campaign_id

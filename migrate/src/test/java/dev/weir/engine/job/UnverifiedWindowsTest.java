@@ -73,7 +73,7 @@ class UnverifiedWindowsTest {
           5 | COUNT(*) FROM t WHERE DATE_FORMAT(TO_TIMESTAMP_LTZ(CAST(g AS BIGINT), 3), 'hh') = '07' |
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-ddXXX') > a | PATTERN_WITH_GAPS
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(SUBSTRING(g, 1, 8), 'yyyy-DDD') > a |
-          5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd HH:MM') > a | PATTERN_WITH_GAPS
+          5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd HH:MM') > a | FAULTY_PATTERN
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'y-M-d h:m') > a | PATTERN_WITH_GAPS
           """)
   void onlyAQueryThatWasExposedToAMistakeIsUnverified(int format, String sql, Misreading cause) {
