@@ -154,7 +154,13 @@ final class AcceptCommand implements Callable<Integer> {
           new InputInspection(kafka, admin, job, sourcesLeft(admin, job), clock::nowMs, PATIENCE)) {
         clock.awaitFirstReading();
         acceptSchemas(kafka, fromMs, endMs);
-        return input.accept(fromMs, endMs);
+        List<InputDoubt> accepted = input.accept(fromMs, endMs);
+        if (input.isMoving()) {
+          System.err.println(
+              "weir: No node has run since the load, so the time from now until one does will be in"
+                  + " doubt too. Accept that once they run.");
+        }
+        return accepted;
       } finally {
         ticking.abandon();
       }

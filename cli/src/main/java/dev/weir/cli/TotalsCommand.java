@@ -5,6 +5,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.SavedJob;
+import dev.weir.engine.node.JobDeparture;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.gateway.log.TotalsCopier;
 import dev.weir.gateway.row.UnanswerableException;
@@ -66,6 +67,12 @@ final class TotalsCommand {
           Tally::missing,
           "have no result, so totals over them stay open. If nodes owe them, save while those run");
       warn(saved.tallies(), Tally::inexact, "are not exact, and cannot be recounted after a move");
+      JobDeparture.tablesLackedBy(saved.job())
+          .forEach(
+              table ->
+                  System.err.printf(
+                      "weir: The copy lacks the rows of table %s, since its history does not have those of that time.%n",
+                      table));
       return 0;
     }
 
@@ -99,7 +106,9 @@ final class TotalsCommand {
       try {
         var copy = new TotalsFolder(folder);
         TotalsFolder.Contents contents = copy.read();
-        boolean isNew = new TotalsCopier(kafkaOptions.connect(), copy).load(contents);
+        boolean isNew =
+            new TotalsCopier(kafkaOptions.connect(), copy)
+                .load(contents, warning -> System.err.println("weir: " + warning));
         System.out.printf(
             isNew
                 ? "Loaded %s. Start its nodes. The time from then until they start will be in doubt.%n"

@@ -204,7 +204,8 @@ public record TopicSpec(
     return preferring(FLUSH, Long.toString(Long.MAX_VALUE));
   }
 
-  private TopicSpec preferring(String setting, String value) {
+  /** The same with one more setting, which it goes without if the cluster refuses it. */
+  public TopicSpec preferring(String setting, String value) {
     Map<String, String> more = new TreeMap<>(preferred);
     more.put(setting, value);
     return new TopicSpec(name, partitions, required, more);

@@ -4,11 +4,14 @@ import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.PartitionCuts;
 import dev.weir.core.arrival.WindowBoundaryCut;
 import dev.weir.core.scan.EventBatch;
+import dev.weir.engine.job.SavedJob.Landmark;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -38,7 +41,8 @@ public final class CutAtMove {
     }
     List<WindowBoundaryCut.End> ends =
         IntStream.range(0, all.size()).mapToObj(p -> endOf(p, all.get(p), boundaryMs)).toList();
-    return Optional.of(write(boundaryMs, !cuts.wasReadAt(boundaryMs), cuts.topicId(), ends));
+    return Optional.of(
+        write(boundaryMs, !cuts.wasReadAt(boundaryMs), cuts.topicId(), ends.size(), ends));
   }
 
   private static AcceptedCuts plusUpTo(AcceptedCuts cuts, WindowBoundaryCut cut, long boundaryMs) {
@@ -58,6 +62,55 @@ public final class CutAtMove {
     return CutJson.parse(cut).filter(its -> its.topicId().equals(topicId)).isPresent();
   }
 
+  /** For each of a cut's partitions that still has the records before it. */
+  public static List<Landmark> landmarksOf(TopicReader reader, String topic, byte[] cut) {
+    List<TopicPartition> partitions = reader.partitionsOf(topic);
+    Map<TopicPartition, Long> logEnds = reader.ends(partitions);
+    return CutJson.parse(cut).orElseThrow().ends().stream()
+        .flatMap(
+            end ->
+                Optional.of(new TopicPartition(topic, end.partition()))
+                    .filter(partition -> end.offset() <= logEnds.getOrDefault(partition, -1L))
+                    .flatMap(partition -> CutLandmarks.before(reader, partition, end.offset()))
+                    .stream())
+        .toList();
+  }
+
+  /**
+   * The same cut in a mirror, for the partitions that have landmarks. Empty unless each of those is
+   * found where it was.
+   */
+  public static Optional<byte[]> inMirror(
+      TopicReader reader, byte[] saved, List<Landmark> landmarks, String topicId) {
+    WindowBoundaryCut cut = CutJson.parse(saved).orElseThrow();
+    if (landmarks.stream().allMatch(its -> its.hashes().isEmpty())
+        || reader.partitionsOf(landmarks.get(0).topic()).size() != cut.partitionCount()) {
+      return Optional.empty();
+    }
+    List<WindowBoundaryCut.End> ends = new ArrayList<>();
+    for (Landmark landmark : landmarks) {
+      OptionalLong offset = CutLandmarks.after(reader, landmark);
+      if (offset.isEmpty()) {
+        return Optional.empty();
+      }
+      int partition = landmark.partition();
+      ends.add(
+          new WindowBoundaryCut.End(
+              partition,
+              offset.getAsLong(),
+              EventBatch.UNKNOWN_EPOCH,
+              false,
+              cut.ends().get(partition).doubt()));
+    }
+    return Optional.of(
+        write(cut.boundaryMs(), cut.byTimestamps(), topicId, cut.partitionCount(), ends));
+  }
+
+  /** Whether a cut has an offset for each partition of its topic. */
+  public static boolean isWhole(byte[] cut) {
+    return CutJson.parse(cut).filter(its -> its.ends().size() == its.partitionCount()).isPresent();
+  }
+
   /** The one of a topic that has had no record yet. Empty for any other. */
   public static Optional<byte[]> ifUnused(
       TopicReader reader, String topic, String topicId, long boundaryMs) {
@@ -69,13 +122,17 @@ public final class CutAtMove {
         IntStream.range(0, logEnds.size())
             .mapToObj(p -> new WindowBoundaryCut.End(p, 0, EventBatch.UNKNOWN_EPOCH, false))
             .toList();
-    return Optional.of(write(boundaryMs, false, topicId, ends));
+    return Optional.of(write(boundaryMs, false, topicId, ends.size(), ends));
   }
 
   private static byte[] write(
-      long atMs, boolean byTimestamps, String topicId, List<WindowBoundaryCut.End> ends) {
+      long atMs,
+      boolean byTimestamps,
+      String topicId,
+      int partitions,
+      List<WindowBoundaryCut.End> ends) {
     return CutJson.write(
         new WindowBoundaryCut(
-            atMs - 1, atMs, atMs, byTimestamps, WRITER, topicId, ends.size(), ends));
+            atMs - 1, atMs, atMs, byTimestamps, WRITER, topicId, partitions, ends));
   }
 }

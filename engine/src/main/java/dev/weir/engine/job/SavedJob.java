@@ -11,6 +11,8 @@ import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,13 +26,31 @@ import org.apache.kafka.common.TopicPartition;
  * @param untilMs the rollups have the windows that had closed by this time, which ends a pane
  * @param notes the records of schemas, of windows that lack stragglers, of written alerts, and of
  *     the cuts at that time
+ * @param landmarks those of these cuts. A copy from 0.3.0 has none
+ * @param tables by each followed table's id, its rows and offsets at that time, if they are known.
+ *     A copy from 0.3.0 has none
  */
 public record SavedJob(
     String namespace,
     long untilMs,
     List<JobManifest> versions,
     List<Acceptance> accepted,
-    List<Note> notes) {
+    List<Note> notes,
+    List<Landmark> landmarks,
+    Map<String, List<byte[]>> tables) {
+
+  public SavedJob {
+    landmarks = Objects.requireNonNullElse(landmarks, List.of());
+    tables = Objects.requireNonNullElse(tables, Map.of());
+  }
+
+  /**
+   * The last records before a cut in one partition of the input, by which it is found in a mirror.
+   *
+   * @param firstMs the timestamp of the first of them
+   * @param hashes one for each record. There are none if the partition had no record yet
+   */
+  public record Landmark(String topic, int partition, long firstMs, List<Long> hashes) {}
 
   /**
    * A record of one of the job's topics.
@@ -83,7 +103,8 @@ public record SavedJob(
     }
     List<Acceptance> accepted =
         history.unverified().accepted().stream().map(each -> each.until(untilMs)).toList();
-    return new SavedJob(topics.namespace(), untilMs, history.versions(), accepted, notes);
+    return new SavedJob(
+        topics.namespace(), untilMs, history.versions(), accepted, notes, List.of(), Map.of());
   }
 
   /** All that gateways need to know that an alert is written, in a kind that consumers ignore. */

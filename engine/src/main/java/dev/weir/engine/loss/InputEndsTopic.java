@@ -213,6 +213,11 @@ final class InputEndsTopic implements AutoCloseable {
     return recorded.gaps().doubts();
   }
 
+  /** The end of the last doubt, accepted or not; or -1. */
+  long lastDoubtedMs() {
+    return recorded.entries().stream().mapToLong(entry -> entry.doubt().toMs()).max().orElse(-1);
+  }
+
   /** The last that were saved. */
   BrokerMarks marks() {
     return marks;

@@ -55,6 +55,11 @@ public final class InputInspection implements AutoCloseable {
         bySource.stream().flatMap(each -> each.accept(fromMs, toMs).stream()).toList());
   }
 
+  /** Whether the job has been loaded here, and no merger had run by the last look. */
+  public boolean isMoving() {
+    return bySource.stream().anyMatch(SourceInspection::isMoving);
+  }
+
   @Override
   public void close() {
     bySource.forEach(SourceInspection::close);

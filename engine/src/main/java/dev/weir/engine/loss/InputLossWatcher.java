@@ -137,6 +137,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
         topic.catchUp();
         lostFindings
             .doubt(topic, context.history(), context.clock()::nowMs)
+            .or(() -> lostFindings.doubtOfMove(topic, context.history(), context.clock()::nowMs))
             .ifPresent(
                 doubt -> {
                   topic.replaceLostFindings(doubt);

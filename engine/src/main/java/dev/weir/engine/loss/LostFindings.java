@@ -30,12 +30,21 @@ record LostFindings(KafkaSettings kafka, Admin admin, int source) {
     if ((topic.isBlank() && wasWatched(history.get())) || topic.lacksAFinding()) {
       return Optional.of(new InputDoubt(0, clock.getAsLong()));
     }
-    // Until a moved job's first merger runs, its events may be going to the cluster that it left.
+    return Optional.empty();
+  }
+
+  /**
+   * Until a moved job's first merger runs, its events may be going to the cluster that it left.
+   * This is the part of that time which is not recorded yet. Only that merger's first ends close
+   * it.
+   */
+  Optional<InputDoubt> doubtOfMove(
+      InputEndsTopic topic, Supplier<JobHistory> history, LongSupplier clock) {
     return Optional.of(topic)
         .filter(InputEndsTopic::isBlank)
         .map(any -> history.get().firstWith(source))
         .filter(JobManifest::moved)
-        .map(JobManifest::firstWindowMs)
+        .map(version -> Math.max(version.firstWindowMs(), topic.lastDoubtedMs() + 1))
         .map(fromMs -> new InputDoubt(fromMs, Math.max(fromMs, clock.getAsLong())));
   }
 

@@ -35,6 +35,7 @@ final class SourceInspection implements AutoCloseable {
   private final InputEndsTopic topic;
   private final InputLossDetector detector;
   private final Supplier<Optional<InputDoubt>> forgotten;
+  private final Supplier<Optional<InputDoubt>> moving;
 
   SourceInspection(
       KafkaSettings kafka,
@@ -50,7 +51,9 @@ final class SourceInspection implements AutoCloseable {
     var topics = new TopicNames(job.namespace());
     var lost = new LostFindings(kafka, admin, source);
     topic = new InputEndsTopic(kafka, topics.ofSource(source), () -> lost.lastResultMs(topics));
-    forgotten = () -> lost.doubt(topic, () -> JobHistory.read(kafka, topics).orElseThrow(), clock);
+    Supplier<JobHistory> history = () -> JobHistory.read(kafka, topics).orElseThrow();
+    forgotten = () -> lost.doubt(topic, history, clock);
+    moving = () -> lost.doubtOfMove(topic, history, clock);
     detector =
         new InputLossDetector(kafka, admin, input, () -> durability, clock, patience.dividedBy(2));
   }
@@ -65,7 +68,7 @@ final class SourceInspection implements AutoCloseable {
     return new InputGaps(
         losses,
         InputDoubt.joined(
-            Stream.of(forgotten.get().stream().toList(), topic.doubts(), found)
+            Stream.of(forgotten.get().or(moving).stream().toList(), topic.doubts(), found)
                 .flatMap(List::stream)
                 .filter(doubt -> doubt.touches(fromMs, toMs))
                 .toList()));
@@ -75,7 +78,11 @@ final class SourceInspection implements AutoCloseable {
   List<InputDoubt> accept(long fromMs, long toMs) {
     Finding finding = look(fromMs, toMs);
     forgotten.get().ifPresent(topic::replaceLostFindings);
-    if (mayTouch(finding, fromMs, toMs)) {
+    Optional<InputDoubt> move = moving.get();
+    // It saves no ends during a move, since those would say that a merger has run.
+    move.filter(doubt -> doubt.touches(fromMs, toMs))
+        .ifPresent(doubt -> topic.save(new InputDoubt.Entry(doubt, false)));
+    if (move.isEmpty() && mayTouch(finding, fromMs, toMs)) {
       topic.save(finding, detector.narrowDoubts(finding));
     }
     var doubts = topic.doubts().stream().filter(each -> each.touches(fromMs, toMs)).toList();
@@ -87,6 +94,11 @@ final class SourceInspection implements AutoCloseable {
     }
     return InputDoubt.joined(
         doubts.stream().flatMap(doubt -> doubt.within(fromMs, toMs).stream()).toList());
+  }
+
+  /** Whether the job has been loaded here, and no merger had run by the last look. */
+  boolean isMoving() {
+    return moving.get().isPresent();
   }
 
   /**

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.loss.InputLoss;
+import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.TransactionalId;
@@ -13,11 +14,13 @@ import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.job.SavedJob;
+import dev.weir.engine.table.TableAtMove;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.query.table.FollowedTable;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,10 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -36,7 +40,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * Gives a {@link SavedJob} a namespace on this cluster. It adds a version that begins where the
  * saved totals end, with this cluster's input and a new seed, and so with a new id for the job.
  * Earlier time is recorded as lost, so that nothing looks for it in this log. The first merger puts
- * the time since then in doubt.
+ * the time since then in doubt. Each followed table's history begins then too ({@link
+ * TableAtMove}).
  *
  * <p>Nothing counts until one transaction commits the versions. Until then a mark in the job topic
  * keeps nodes from beginning a new job, and rollups that were written have an id that no job has.
@@ -44,11 +49,16 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 public final class JobArrival {
   private static final String MARK = "weir.load";
 
+  // A load creates the job topic with this harmless setting, which stands for the mark until then.
+  private static final String SETTING = "segment.jitter.ms";
+  private static final String OF_A_LOAD = "1";
+
   private final KafkaSettings kafka;
   private final Admin admin;
   private final SavedJob saved;
   private final TopicNames topics;
   private final TopicPartition ofVersions;
+  private final List<String> warnings = new ArrayList<>();
 
   public JobArrival(KafkaSettings kafka, Admin admin, SavedJob saved) {
     this.kafka = kafka;
@@ -58,29 +68,16 @@ public final class JobArrival {
     ofVersions = new TopicPartition(topics.job(), 0);
   }
 
-  /** Adds where each input that producers stamp was cut, for a load that finds the same topic. */
-  public static SavedJob withLastCuts(KafkaSettings kafka, SavedJob saved) {
-    var topics = new TopicNames(saved.namespace());
-    List<SavedJob.Note> notes = new ArrayList<>(saved.notes());
-    try (TopicReader reader = new TopicReader(kafka)) {
-      for (String topic : cutsTopicsOf(topics, JobHistory.of(saved.versions()))) {
-        CutAtMove.read(reader, topic, saved.untilMs())
-            .ifPresent(cut -> notes.add(new SavedJob.Note(topic, 0, null, cut, null)));
-      }
-    }
-    return new SavedJob(
-        saved.namespace(), saved.untilMs(), saved.versions(), saved.accepted(), notes);
-  }
-
-  /** By source. */
-  private static List<String> cutsTopicsOf(TopicNames topics, JobHistory history) {
-    return IntStream.range(0, history.inputTopics().size())
-        .mapToObj(source -> topics.ofSource(source).cuts())
-        .toList();
-  }
-
   /** Whether a load has begun in a namespace, finished or not. */
-  static boolean hasBegun(KafkaSettings kafka, TopicNames topics) {
+  static boolean hasBegun(KafkaSettings kafka, Admin admin, TopicNames topics) {
+    return hasMark(kafka, topics)
+        || InputSettingsWatcher.settingsOf(admin, topics.job(), new DescribeConfigsOptions())
+            .flatMap(settings -> TopicSpec.ownValueIn(settings, SETTING))
+            .filter(OF_A_LOAD::equals)
+            .isPresent();
+  }
+
+  private static boolean hasMark(KafkaSettings kafka, TopicNames topics) {
     List<Long> marks = new ArrayList<>();
     try (TopicReader reader = new TopicReader(kafka)) {
       reader.readAll(
@@ -102,8 +99,9 @@ public final class JobArrival {
    * Does it all, unless an earlier load has, and says whether it did.
    *
    * @param writeRollups is given the job's new id, once their topics exist
+   * @param onWarning hears what the loaded job cannot know, once it is loaded
    */
-  public boolean load(Consumer<String> writeRollups) {
+  public boolean load(Consumer<String> writeRollups, Consumer<String> onWarning) {
     Optional<JobHistory> existing = JobHistory.read(kafka, topics);
     if (existing.isPresent()) {
       requireThisCopy(existing.get());
@@ -113,26 +111,51 @@ public final class JobArrival {
     List<InputTopicFacts> inputs =
         old.outline(old.at(saved.untilMs())).topics().stream().map(this::factsOf).toList();
     JobHistory history = movedHere(old, inputs);
-    createTopics(history, inputs.get(0).description().partitions().get(0).replicas().size());
+    Job job = history.outline(history.latest());
+    TopicClashes.requireNoneIn(job);
+    requireUnused(job);
+    List<TableAtMove> tables = FollowedTable.of(job).stream().map(this::readTable).toList();
+    List<SavedJob.Note> cuts = firstCuts(history, inputs);
+    int replicas = inputs.get(0).description().partitions().get(0).replicas().size();
+    var brokers = kafka.liveBrokers(admin, Duration.ofSeconds(15));
+    var maintainer = new JobTopicMaintainer(kafka, admin, topics, brokers, replicas);
+    List<TopicSpec> specs = specsOf(history);
+    maintainer.ownership().requireOwn(specs); // A refusal must leave no mark.
+    create(
+        maintainer,
+        specs.stream()
+            .filter(spec -> spec.name().equals(topics.job()))
+            .map(spec -> spec.preferring(SETTING, OF_A_LOAD))
+            .toList());
     var written = TransactionalId.partitionsOf(1, topics.job());
     var id = new TransactionalId(kafka, admin, topics.changeTransactionalId(), written);
     try (var producer = kafka.patient().producer(Map.of());
         var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS)) {
       var mark = new ProducerRecord<byte[], byte[]>(topics.job(), 0, null, "{}".getBytes(UTF_8));
       mark.headers().add(MARK, new byte[0]);
-      long markOffset = await(producer.send(mark)).offset();
+      RecordMetadata marked = await(producer.send(mark));
+      long aheadMs = marked.timestamp() - System.currentTimeMillis();
+      create(maintainer, specs);
       writer.prepareAtLeadersOf(topics.job());
       writer.claim(); // It fences an earlier load, and aborts what that has left open.
-      requireNoJobBefore(markOffset);
+      requireNoJobBefore(marked.offset());
+      tables.forEach(table -> table.write(kafka, marked.timestamp(), aheadMs));
       writeRollups.accept(history.first().id());
       // Readers of these do not wait for a commit, and they are true without one.
       Stream.concat(notesIn(topics.inputEnds(), true), earlierTimeAsLost(history))
           .map(producer::send)
           .toList()
           .forEach(sent -> await(sent));
-      commit(writer, history, firstCuts(history, inputs));
+      commit(writer, history, cuts, tables);
     }
+    tables.forEach(table -> warnings.addAll(table.warnings()));
+    warnings.forEach(onWarning);
     return true;
+  }
+
+  private TableAtMove readTable(FollowedTable table) {
+    var rows = Optional.ofNullable(saved.tables().get(table.id()));
+    return TableAtMove.read(kafka, table, rows, saved.untilMs());
   }
 
   private void requireThisCopy(JobHistory existing) {
@@ -174,7 +197,7 @@ public final class JobArrival {
     return JobHistory.of(versions);
   }
 
-  private void createTopics(JobHistory history, int inputReplicas) {
+  private List<TopicSpec> specsOf(JobHistory history) {
     List<TopicSpec> specs =
         new ArrayList<>(TopicSpec.unsharded(topics, history.first().byArrival()));
     JobManifest latest = history.latest();
@@ -183,23 +206,23 @@ public final class JobArrival {
     Stream.of(TopicSpec.ofSchemas(topics), TopicSpec.ofAlerts(topics))
         .filter(spec -> notesIn(spec.name(), true).findAny().isPresent())
         .forEach(specs::add);
-    TopicClashes.requireNoneIn(job);
-    requireUnused(job);
-    var brokers = kafka.liveBrokers(admin, Duration.ofSeconds(15));
-    var maintainer = new JobTopicMaintainer(kafka, admin, topics, brokers, inputReplicas);
+    return specs.stream().distinct().toList();
+  }
+
+  private void create(JobTopicMaintainer maintainer, List<TopicSpec> specs) {
     new StartupRetrier(waiting -> {})
         .waitFor(
             "Kafka to serve the job's topics",
             () -> {
               admin.describeTransactions(List.of(topics.transactionalId(0)));
-              maintainer.ensure(topics, specs.stream().distinct().toList());
+              maintainer.ensure(topics, specs);
               return topics;
             });
   }
 
   /** A mirror's copies of these have another cluster's offsets. Or a job has lost its job topic. */
   private void requireUnused(Job job) {
-    boolean isRepeated = hasBegun(kafka, topics); // That load's cuts may not have been committed.
+    boolean isRepeated = hasMark(kafka, topics); // That load's cuts may not have been committed.
     List<String> used = new ArrayList<>(topics.ofComposers());
     used.addAll(List.of(topics.results(), topics.recounts(), topics.corrections()));
     used.addAll(List.of(topics.ledger(), topics.recountLedger(), topics.decisions()));
@@ -238,34 +261,51 @@ public final class JobArrival {
         .map(topic -> new ProducerRecord<>(topic, TopicNames.INPUT_LOSSES, key, loss.toBytes()));
   }
 
-  /** Those that are known, since the input is the one that was saved or is still empty. */
+  /** Those that are known, since the input is the one that was saved, is empty or is a mirror. */
   private List<SavedJob.Note> firstCuts(JobHistory history, List<InputTopicFacts> inputs) {
     List<SavedJob.Note> cuts = new ArrayList<>();
     try (TopicReader reader = new TopicReader(kafka)) {
       for (int source = 0; source < inputs.size(); source++) {
         InputTopicFacts input = inputs.get(source);
-        String id = input.description().topicId().toString();
-        String topic = cutsTopicsOf(topics, history).get(source);
-        notesIn(topic, true)
-            .map(ProducerRecord::value)
-            .filter(cut -> CutAtMove.isOf(cut, id))
-            .findAny()
-            .or(() -> CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs()))
-            .filter(any -> input.byArrival())
-            .ifPresent(cut -> cuts.add(new SavedJob.Note(topic, 0, null, cut, null)));
+        if (input.byArrival()) {
+          String topic = JobDeparture.cutsTopicsOf(topics, history).get(source);
+          Optional<byte[]> cut =
+              firstCut(reader, input, notesIn(topic, true).map(ProducerRecord::value).findAny());
+          cut.ifPresent(found -> cuts.add(new SavedJob.Note(topic, 0, null, found, null)));
+          if (cut.filter(CutAtMove::isWhole).isEmpty()) {
+            warnings.add(
+                ("Topic %s has records, and the place where the saved totals end was not found among"
+                        + " them. So producers' timestamps decide which came before the save, and an"
+                        + " event with a wrong one is counted twice or not at all. Run 'weir accept'"
+                        + " only if you trust them. If a mirror was behind, remove the job and load it again.")
+                    .formatted(input.name()));
+          }
+        }
       }
     }
     return cuts;
   }
 
-  private void commit(FencedWriter writer, JobHistory history, List<SavedJob.Note> cuts) {
-    List<String> ofCuts = cutsTopicsOf(topics, JobHistory.of(saved.versions()));
+  private Optional<byte[]> firstCut(
+      TopicReader reader, InputTopicFacts input, Optional<byte[]> last) {
+    String id = input.description().topicId().toString();
+    var landmarks =
+        saved.landmarks().stream().filter(its -> its.topic().equals(input.name())).toList();
+    return last.filter(cut -> CutAtMove.isOf(cut, id))
+        .or(() -> CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs()))
+        .or(() -> last.flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarks, id)));
+  }
+
+  private void commit(
+      FencedWriter writer, JobHistory history, List<SavedJob.Note> cuts, List<TableAtMove> tables) {
+    List<String> ofCuts = JobDeparture.cutsTopicsOf(topics, JobHistory.of(saved.versions()));
     Job job = history.outline(history.latest());
     writer.begin();
     var sent = history.versions().stream().map(its -> writer.send(its.toRecord(job))).toList();
     Stream.of(
             saved.accepted().stream().map(each -> each.toRecord(topics)),
             notesIn(topics.inputEnds(), false).filter(note -> !ofCuts.contains(note.topic())),
+            tables.stream().map(TableAtMove::mark),
             cuts.stream().map(SavedJob.Note::toRecord))
         .flatMap(records -> records)
         .forEach(record -> writer.send(record, (any, failure) -> {}));

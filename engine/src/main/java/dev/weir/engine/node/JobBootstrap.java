@@ -329,7 +329,7 @@ final class JobBootstrap {
                 .formatted(topics.job(), topics.ledger(), job.namespace()));
       }
     }
-    if (history.isEmpty() && persist(() -> JobArrival.hasBegun(kafka, topics))) {
+    if (history.isEmpty() && persist(() -> JobArrival.hasBegun(kafka, admin, topics))) {
       history = Optional.of(history().orElseThrow(() -> JobArrival.unfinished(topics)));
     }
     if (history.isEmpty()) {

@@ -72,6 +72,11 @@ final class Inheritance {
     }
   }
 
+  /** The other table's, as far as the first pane. */
+  TableHistory history() {
+    return history;
+  }
+
   /** Where the copy goes on once it has the rows. */
   SourceReach reach() {
     SourceReach its = history.source();

@@ -1,8 +1,6 @@
 package dev.weir.engine.table;
 
-import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.TopicEnds;
-import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
@@ -57,6 +55,11 @@ final class TableCopier implements AutoCloseable {
 
   private record Look(long askedMs, List<Long> copied, CompletableFuture<TopicEnds> ends) {}
 
+  /** Hears of each new record, with its change and the row that this replaces, or null. */
+  interface Listener {
+    void take(ConsumerRecord<byte[], byte[]> record, RowChange change, byte[] replaced);
+  }
+
   private final TableTopic topic;
   private final Supplier<SettlingSchedule> schedule;
   private final AppendTimes appendTimes;
@@ -82,6 +85,7 @@ final class TableCopier implements AutoCloseable {
   private boolean isAbsent;
   private Throwable failure;
   private String badRow;
+  private Listener listener = (record, change, replaced) -> {};
 
   // By partition: the next to copy, and the next to read, which is before that in a sweep.
   private long[] offsets;
@@ -135,15 +139,10 @@ final class TableCopier implements AutoCloseable {
   private long earliestMs;
   private long latestMs;
 
-  /** Takes over a probe of the table's topic, and closes it. */
-  TableCopier(
-      KafkaSettings kafka,
-      TopicEndsProbe probe,
-      FollowedTable table,
-      SourceReach from,
-      long nowMs) {
+  /** For a copy with no panes. It takes over the topic, and closes it. */
+  TableCopier(TableTopic topic, FollowedTable table, SourceReach from, long nowMs) {
     this(
-        new KafkaTableTopic(kafka, probe, table.topic()),
+        topic,
         table,
         from,
         Optional.empty(),
@@ -221,6 +220,24 @@ final class TableCopier implements AutoCloseable {
   /** Has it begin with some {@link HistoryRepairs}. */
   void repairFirst(Supplier<List<RowChange>> found) {
     audit = found;
+  }
+
+  void onRecord(Listener listener) {
+    this.listener = listener;
+  }
+
+  RowParser parser() {
+    return parser;
+  }
+
+  /** Whether some offsets have given no record. */
+  boolean hasMetGap() {
+    return hasMetGap;
+  }
+
+  /** Whether retention has taken records of the topic. Ask once it has caught up. */
+  boolean isTrimmed() {
+    return trimmed().findAny().isPresent();
   }
 
   private List<Long> copied() {
@@ -580,6 +597,9 @@ final class TableCopier implements AutoCloseable {
           parser.parse(key, record.value(), record.timestamp(), earliestMs, batch::rowOf);
       change = isNew(record) ? date(record, change) : change;
       key = change.recordKey();
+      if (isNew(record)) {
+        listener.take(record, change, batch.rowOf(key));
+      }
       if (isNew(record) && rereadsInOutage()) {
         doubtIfOldRecordsAreGone(change, record.partition());
       }
@@ -716,7 +736,7 @@ final class TableCopier implements AutoCloseable {
     }
     Consumer<RowChange> unmet = this::delete;
     boolean hadRows = freshMs > 0 || sweep.rereads();
-    if (hadRows && !sweep.isOfNewTopic() && trimmed().findAny().isPresent()) {
+    if (hadRows && !sweep.isOfNewTopic() && isTrimmed()) {
       // Retention takes a row's record and leaves the row.
       unmet = mayHaveMissedTombstone(nowMs) ? this::doubt : row -> {};
     }

@@ -3,7 +3,6 @@ package dev.weir.engine.table;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableRows;
@@ -29,7 +28,7 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
   }
 
   static String lacksTopic(FollowedTable table) {
-    return "There is no topic %s for table %s. Check its name."
+    return "There is no topic %s for table %s. Check its name, or create and fill it."
         .formatted(table.topic(), table.name());
   }
 
@@ -39,32 +38,41 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
    * @throws SetupException if that is absent, cannot be read or is too large for this process
    */
   public static TableSnapshot take(KafkaSettings kafka, FollowedTable table) {
+    try (var copier =
+        new TableCopier(
+            KafkaTableTopic.of(kafka, table),
+            table,
+            SourceReach.NOTHING,
+            System.currentTimeMillis())) {
+      return take(copier, table);
+    }
+  }
+
+  /** The same through a copier that has read nothing yet. */
+  static TableSnapshot take(TableCopier copier, FollowedTable table) {
     TableRows rows = new TableRows(table);
     long progressMs = System.currentTimeMillis();
-    var probe = new TopicEndsProbe(kafka, table.topic());
-    try (var copier = new TableCopier(kafka, probe, table, SourceReach.NOTHING, progressMs)) {
-      while (copier.reach().freshMs() == 0) {
-        long nowMs = System.currentTimeMillis();
-        long before = copier.progress();
-        List<RowChange> changes = copier.next(rows, 0, 0, BATCH_BYTES, nowMs);
-        rows.apply(changes);
-        requireRoom(table, rows);
-        if (before != copier.progress()) {
-          progressMs = nowMs;
-        } else if (copier.isAbsent()) {
-          throw new SetupException(lacksTopic(table));
-        } else if (nowMs - progressMs > PATIENCE_MS) {
-          throw new SetupException(
-              "Topic %s of table %s cannot be read: %s"
-                  .formatted(
-                      table.topic(),
-                      table.name(),
-                      copier.failure().map(Throwable::getMessage).orElse("no broker answers")));
-        } else {
-          WorkerThread.rest(5);
-        }
+    while (copier.reach().freshMs() == 0) {
+      long nowMs = System.currentTimeMillis();
+      long before = copier.progress();
+      List<RowChange> changes = copier.next(rows, 0, 0, BATCH_BYTES, nowMs);
+      rows.apply(changes);
+      requireRoom(table, rows);
+      if (before != copier.progress()) {
+        progressMs = nowMs;
+      } else if (copier.isAbsent()) {
+        throw new SetupException(lacksTopic(table));
+      } else if (nowMs - progressMs > PATIENCE_MS) {
+        throw new SetupException(
+            "Topic %s of table %s cannot be read: %s"
+                .formatted(
+                    table.topic(),
+                    table.name(),
+                    copier.failure().map(Throwable::getMessage).orElse("no broker answers")));
+      } else {
+        WorkerThread.rest(5);
       }
-      return new TableSnapshot(table, rows, copier.badRow().filter(any -> rows.badRows() > 0));
     }
+    return new TableSnapshot(table, rows, copier.badRow().filter(any -> rows.badRows() > 0));
   }
 }

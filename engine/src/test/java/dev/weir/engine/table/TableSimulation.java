@@ -113,6 +113,31 @@ final class TableSimulation {
     }
   }
 
+  Optional<List<byte[]>> save(long untilMs) {
+    var found = new Inheritance(table, 0, untilMs);
+    for (int offset = 0; offset < steps.size(); offset++) {
+      found.take(offset, TableStep.parse(steps.get(offset)).orElseThrow());
+    }
+    return TableAtMove.save(found, table, untilMs);
+  }
+
+  /** Replaces the history with the one that a load begins, and gives its warnings. */
+  List<String> load(Optional<List<byte[]>> saved, long untilMs) {
+    TableAtMove loaded = TableAtMove.read(topic, table, saved, untilMs);
+    history = new TableHistory(table, 0, false);
+    steps.clear();
+    loaded.write(
+        0,
+        nowMs,
+        nowMs - System.currentTimeMillis(),
+        step -> {
+          append(step);
+          return steps.size() - 1L;
+        });
+    stop(0);
+    return loaded.warnings();
+  }
+
   FollowedTable otherTable() {
     return table.equals(NARROW) ? WIDE : NARROW;
   }

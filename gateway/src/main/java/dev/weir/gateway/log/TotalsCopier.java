@@ -6,6 +6,7 @@ import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobHistoryFollower;
 import dev.weir.engine.job.SavedJob;
 import dev.weir.engine.node.JobArrival;
+import dev.weir.engine.node.JobDeparture;
 import dev.weir.gateway.backup.RollupFile;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.gateway.store.ResultStore;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -56,7 +58,8 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
       if (now.at(whole.untilMs() - 1).shards() > store.shards()) {
         throw new SetupException("The job has just gained shards. Run this again.");
       }
-      SavedJob job = JobArrival.withLastCuts(kafka, SavedJob.read(kafka, now, whole.untilMs()));
+      SavedJob job =
+          JobDeparture.withCutsAndTables(kafka, SavedJob.read(kafka, now, whole.untilMs()));
       folder.finish(new TotalsFolder.Contents(job, periods), file);
       return new Saved(job, whole.tallies());
     }
@@ -93,8 +96,13 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
     }
   }
 
-  /** Says whether it loaded the copy, and false if an earlier load has. */
-  public boolean load(TotalsFolder.Contents contents) throws IOException {
+  /**
+   * Says whether it loaded the copy, and false if an earlier load has.
+   *
+   * @param onWarning hears what the loaded job cannot know
+   */
+  public boolean load(TotalsFolder.Contents contents, Consumer<String> onWarning)
+      throws IOException {
     var topics = new TopicNames(contents.job().namespace());
     try (RollupFile file = folder.rollups();
         Admin admin = ProvenAdmin.of(kafka)) {
@@ -106,7 +114,8 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
                     rollups.index(with(period, part -> file.copyTo(rollups, part)));
                   }
                 }
-              });
+              },
+              onWarning);
     }
   }
 }

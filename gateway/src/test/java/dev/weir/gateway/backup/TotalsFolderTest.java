@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,13 @@ class TotalsFolderTest {
   private static final Edition EDITION = new Edition(1, 0, true);
   private static final SavedJob JOB =
       new SavedJob(
-          "weir", 20_000, List.of(new JobManifest("text", 0, 7, 1, "id")), List.of(), List.of());
+          "weir",
+          20_000,
+          List.of(new JobManifest("text", 0, 7, 1, "id")),
+          List.of(),
+          List.of(),
+          List.of(new SavedJob.Landmark("input", 0, 5, List.of(-1L))),
+          Map.of());
 
   @TempDir private Path path;
 

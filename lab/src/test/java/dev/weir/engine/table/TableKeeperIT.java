@@ -590,12 +590,7 @@ class TableKeeperIT {
       TableRows rows = new TableRows(binary);
       long sentMs = nowMs();
       try (var copier =
-          new TableCopier(
-              kafka,
-              new TopicEndsProbe(kafka, binary.topic()),
-              binary,
-              SourceReach.NOTHING,
-              sentMs)) {
+          new TableCopier(KafkaTableTopic.of(kafka, binary), binary, SourceReach.NOTHING, sentMs)) {
         Runnable copy = () -> rows.apply(copier.next(rows, 0, 0, 1000, sentMs));
         runUntil(
             () -> {
@@ -659,8 +654,7 @@ class TableKeeperIT {
     TableRows rows = new TableRows(table);
     AtomicBoolean isOver = new AtomicBoolean();
     try (var copier =
-        new TableCopier(
-            kafka, new TopicEndsProbe(kafka, name), table, SourceReach.NOTHING, nowMs())) {
+        new TableCopier(KafkaTableTopic.of(kafka, table), table, SourceReach.NOTHING, nowMs())) {
       runUntil(
           () -> {
             rows.apply(copier.next(rows, 0, 0, 16, nowMs()));
@@ -724,8 +718,7 @@ class TableKeeperIT {
 
   /** Copies one record at a time, until it has come far enough. */
   private SourceReach copyUntil(TableRows rows, SourceReach from, Predicate<SourceReach> isEnough) {
-    try (var copier =
-        new TableCopier(kafka, new TopicEndsProbe(kafka, name), table, from, nowMs())) {
+    try (var copier = new TableCopier(KafkaTableTopic.of(kafka, table), table, from, nowMs())) {
       runUntil(
           () -> {
             rows.apply(copier.next(rows, stoppedMs + 1, nowMs(), 16, nowMs()));

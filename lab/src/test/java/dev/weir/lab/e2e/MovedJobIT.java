@@ -14,8 +14,11 @@ import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.node.JobArrival;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,13 +33,15 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A job is saved on one cluster and goes on at another, judged by what the producers sent. */
 class MovedJobIT {
@@ -98,17 +103,23 @@ class MovedJobIT {
       assertThat(refusal(old, "totals load", "--from", copy)).contains("already has a job");
 
       prepare(moved, 2);
-      try (Admin admin = moved.kafka().admin()) {
-        new JobArrival(moved.kafka(), admin, contents.job()).load(id -> dieWhileWriting());
-      } catch (CancellationException killed) {
-        assertThat(JobHistory.read(moved.kafka(), moved.topics())).isEmpty();
+      for (UnaryOperator<Admin> fate :
+          List.<UnaryOperator<Admin>>of(MovedJobIT::dyingAfterOneTopic, admin -> admin)) {
+        try (Admin admin = moved.kafka().admin()) {
+          new JobArrival(moved.kafka(), fate.apply(admin), contents.job())
+              .load(id -> dieWhileWriting(), warning -> {});
+        } catch (CancellationException killed) {
+          assertThat(JobHistory.read(moved.kafka(), moved.topics())).isEmpty();
+        }
+        assertThat(refusal(moved.startNode())).contains("has not finished");
       }
-      assertThat(refusal(moved.startNode())).contains("has not finished");
       assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("Loaded");
       assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("already has");
       assertThat(bill(moved, firstMs, savedMs)).isEqualTo(truth(savedMs));
 
-      send(moved); // In the gap.
+      assertThat(moved.run("accept", "--to", firstMs)).contains("None of that time");
+      assertThat(moved.run("accept")).contains("Accepted", "No node has run since the load");
+      send(moved); // In the gap, after all that was accepted.
       int port = FreePorts.free();
       ChildProcess newNode = moved.startNodeOn(port);
       moved.awaitWindows(windows -> !windows.isEmpty());
@@ -137,9 +148,16 @@ class MovedJobIT {
     }
   }
 
+  private enum NewInput {
+    SAME,
+    EMPTY,
+    MIRROR
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aMoveGoesByNoProducersStampAndBillsNoRetryTwice(boolean keepsItsInput) throws Exception {
+  @EnumSource
+  void aMoveGoesByNoProducersStampAndBillsNoRetryTwice(NewInput input) throws Exception {
+    boolean keepsItsInput = input == NewInput.SAME;
     Path copy = folder.resolve("copy");
     try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
         Site old = new Site(folder, "20s", WITH_IDS, other.settings());
@@ -161,7 +179,10 @@ class MovedJobIT {
       } else {
         moved.createInput(1, "CreateTime");
       }
-      Site.succeed(moved.start("totals load", "--from", copy));
+      if (input == NewInput.MIRROR) {
+        mirrorAtOtherOffsets(old, moved);
+      }
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).doesNotContain("weir:");
 
       sendStamped(moved, "behind", -600_000);
       moved.startNode();
@@ -196,6 +217,36 @@ class MovedJobIT {
       long stampMs = System.currentTimeMillis() + skewMs;
       producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, json)).get();
     }
+  }
+
+  private static void mirrorAtOtherOffsets(Site from, Site to) throws Exception {
+    sendStamped(to, "older", -900_000);
+    try (var reader = new TopicReader(from.kafka());
+        var producer = to.kafka().patient().producer(Map.of())) {
+      reader.readAll(
+          from.input(),
+          RecordSink.of(
+              its ->
+                  KafkaFutures.await(
+                      producer.send(
+                          new ProducerRecord<>(
+                              to.input(), 0, its.timestamp(), its.key(), its.value())))));
+    }
+  }
+
+  /** Its user dies as soon as Kafka has made the first topic that it asks for. */
+  private static Admin dyingAfterOneTopic(Admin admin) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          Object result = method.invoke(admin, arguments);
+          if (result instanceof CreateTopicsResult created && arguments.length == 1) {
+            created.all().get();
+            throw new CancellationException();
+          }
+          return result;
+        };
+    return (Admin)
+        Proxy.newProxyInstance(Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, handler);
   }
 
   private static void dieWhileWriting() {

@@ -397,18 +397,72 @@ class StoredJobsIT {
         succeed(job.weir("accept", "--unverified=by_owner"));
       }
 
-      assertThat(then.queries())
-          .hasSizeGreaterThanOrEqualTo(2)
-          .allSatisfy(
-              (query, answer) -> {
-                assertThat(job.exactTotals(query, then.fromMs(), then.toMs()))
-                    .isEqualTo(answer.totals());
-                assertThat(
-                        job.bill(
-                            "bill", "--query", query, "--from", then.fromMs(), "--to", then.toMs()))
-                    .isEqualTo(answer.bill());
-              });
+      assertTotalsAndBillsAre(then, job);
     }
+  }
+
+  /** Unlike a recount, they need no input. */
+  private static void assertTotalsAndBillsAre(Answers then, StoredJob job) {
+    assertThat(then.queries())
+        .hasSizeGreaterThanOrEqualTo(2)
+        .allSatisfy(
+            (query, answer) -> {
+              assertThat(job.exactTotals(query, then.fromMs(), then.toMs()))
+                  .isEqualTo(answer.totals());
+              assertThat(
+                      job.bill(
+                          "bill", "--query", query, "--from", then.fromMs(), "--to", then.toMs()))
+                  .isEqualTo(answer.bill());
+            });
+  }
+
+  /** The load is done twice: from that copy, and then from one that this build has saved. */
+  @Test
+  void aCopyThatFormat6SavedLoadsWholeAndKnowsThatItLacksItsTable() throws Exception {
+    Path fixture = fixture("format-6-day");
+    Answers then = answersIn(fixture);
+    try (StoredJob job = StoredJob.open(folder, fixture, STOPPED_FOR_MS)) {
+      Path again = folder.resolve("copy");
+      assertThat(succeed(job.weir("totals", "save", "--to", again)))
+          .doesNotContain("lacks the rows");
+      long sentMs = job.nowMs();
+      job.send(NEW_EVENTS);
+      long endMs = job.nextBoundaryMs();
+      job.skipTo(endMs + 3 * StoredJob.STEP_MS);
+      Object[] range = {
+        "--query=by_owner", "--from", sentMs / StoredJob.STEP_MS * StoredJob.STEP_MS, "--to", endMs
+      };
+
+      String said = replaceWith(job, fixture.resolve(StoredDayRecorder.COPY));
+
+      assertThat(said).contains("lacks the rows of table owners");
+      try (ChildProcess node =
+          job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway")) {
+        assertTotalsAndBillsAre(then, job);
+        acceptTheMove(job, node);
+        ChildProcess refused = job.weir("bill", range);
+        assertThat(refused.awaitExit(StoredJob.PATIENCE)).isOne();
+        assertThat(refused.output()).contains("invalid");
+        node.stop(StoredJob.PATIENCE);
+      }
+
+      assertThat(replaceWith(job, again)).doesNotContain("lacks");
+      ChildProcess node = job.startNode(fixture.resolve("job.yaml"), "reader,merger,gateway");
+      assertTotalsAndBillsAre(then, job);
+      acceptTheMove(job, node);
+      assertThat(job.bill("bill", range)).hasSize(4).last().asString().contains("oak");
+    }
+  }
+
+  /** Removes the job, and gives what the load of a copy says. */
+  private static String replaceWith(StoredJob job, Path copy) {
+    await().atMost(StoredJob.PATIENCE).untilAsserted(() -> succeed(job.weir("remove", "--yes")));
+    return succeed(job.weir("totals", "load", "--from", copy));
+  }
+
+  private static void acceptTheMove(StoredJob job, ChildProcess node) {
+    await().atMost(StoredJob.PATIENCE).until(() -> node.output().contains("weir accept"));
+    succeed(job.weir("accept"));
   }
 
   private static void deleteRecords(Admin admin, List<TopicPartition> partitions) {

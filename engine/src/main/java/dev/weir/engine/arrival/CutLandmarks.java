@@ -1,0 +1,87 @@
+package dev.weir.engine.arrival;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.engine.job.SavedJob.Landmark;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Finds a cut again in a mirror of its topic, by the records just before it. A mirror keeps each
+ * partition's order, keys, values and timestamps, but not its offsets.
+ */
+final class CutLandmarks {
+
+  private static final int LEAST_RECORDS = 32;
+
+  /** It looks no further back for that many records, or for one that differs from the rest. */
+  private static final int MOST_OFFSETS = 1 << 15;
+
+  private record Seen(long stampMs, long hash) {}
+
+  private CutLandmarks() {}
+
+  /** Empty if the records before the offset are gone, or cannot be told apart. */
+  static Optional<Landmark> before(TopicReader reader, TopicPartition partition, long offset) {
+    long start = reader.start(partition);
+    for (long back = 2 * LEAST_RECORDS; back <= MOST_OFFSETS; back *= 8) {
+      List<Seen> seen = new ArrayList<>();
+      long from = Math.min(offset, Math.max(start, offset - back));
+      var sink = RecordSink.of(record -> seen.add(new Seen(record.timestamp(), hashOf(record))));
+      reader.readRange(partition, from, offset, sink.withTombstones());
+      // Among equal records, a shorter run would also match too early.
+      boolean isTelling = seen.stream().distinct().count() > 1;
+      if (from == 0 || (isTelling && (seen.size() >= LEAST_RECORDS || from == start))) {
+        long firstMs = seen.isEmpty() ? 0 : seen.get(0).stampMs;
+        List<Long> hashes = seen.stream().map(Seen::hash).toList();
+        return Optional.of(new Landmark(partition.topic(), partition.partition(), firstMs, hashes));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The offset after a landmark's records. Empty if its partition does not have them in a row. */
+  static OptionalLong after(TopicReader reader, Landmark landmark) {
+    List<Long> wanted = landmark.hashes();
+    if (wanted.isEmpty()) {
+      return OptionalLong.of(0);
+    }
+    var partition = new TopicPartition(landmark.topic(), landmark.partition());
+    long end = reader.end(partition);
+    Deque<Long> last = new ArrayDeque<>();
+    var found = new AtomicLong(-1);
+    RecordSink sink =
+        RecordSink.of(
+            record -> {
+              last.addLast(hashOf(record));
+              if (last.size() > wanted.size()) {
+                last.removeFirst();
+              }
+              if (last.getLast().equals(wanted.get(wanted.size() - 1))
+                  && wanted.equals(List.copyOf(last))) {
+                found.compareAndSet(-1, record.offset() + 1);
+              }
+            });
+    long from = reader.offsetAt(partition, Math.max(0, landmark.firstMs())).orElse(end);
+    reader.readRange(partition, from, end, sink.withTombstones(), () -> found.get() >= 0);
+    return found.get() < 0 ? OptionalLong.empty() : OptionalLong.of(found.get());
+  }
+
+  private static long hashOf(ConsumerRecord<byte[], byte[]> record) {
+    return Hashing.xxh3_64()
+        .hashStream()
+        .putLong(record.timestamp())
+        .putByteArray(Objects.requireNonNullElse(record.key(), new byte[0]))
+        .putByteArray(Objects.requireNonNullElse(record.value(), new byte[0]))
+        .getAsLong();
+  }
+}
