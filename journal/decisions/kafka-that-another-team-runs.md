@@ -32,7 +32,7 @@ Sharing took little, since every record already carries its version's id, and re
 - The first ledger starts at the end of the partials, or mergers would read six hours of the last version's.
 - The manifest records whose topics it uses (`topics_of`).
 
-An upgrade never shares, since older nodes must understand all that is in their ledger.
+At first an upgrade never shared, in case older nodes misread their ledger. [It now does](../bugs/moves/upgrade-with-printed-topics.md), from format 4 on.
 
 `LockedDownKafkaIT` runs a job with a budget and alerts on a broker with ACLs, through two changes and a kill, with only the printed rights and none on the cluster.
 With sharing forced, `ChangeIT`, `SlowChangerIT` and `DeadChangerIT` passed too, once each.

@@ -77,3 +77,10 @@ saving is in what it lets others delete, such as old slices, old methods and the
 
 The first build read the job topic straight after its commit, before the marker had arrived, and took that for a rival's attempt.
 It rested for up to 10 s, with all old nodes already gone. The rest now begins at half a second.
+
+## Format 7
+
+The first upgrade from format 6 needed three things that earlier ones had not. A version of format 6 may have kept traits, which its format does not imply.
+Its checkpoints have the same form as today's, so they are told apart by the id that its partials have too (`JobManifest.workId`).
+And it may run where nodes can create no topic, so [an upgrade can share topics](../bugs/moves/upgrade-with-printed-topics.md).
+`format-6-day` and `format-6-backlog` were recorded by `62c35477`.

@@ -36,8 +36,8 @@ and the export cannot disagree, and none waits for another. `PastMistakes` has t
 - **The export reads its own topic,** and not the results, since only that says which rows went out with bounds. Rows that have expired
   from it cannot be withdrawn.
 - **A local time is suspect only for the day after clocks go back.** Otherwise every job with a `zone` would lose all its bounds.
-- **Format 5's other mistakes are not marked.** Registry contexts, encrypted fields and Debezium's marks leave no sign in a file, and marking
-  every job with a registry or a table would take exactness from the ordinary ones.
+- **Format 5's other mistakes were not marked at first.** Registry contexts, encrypted fields and Debezium's marks leave no sign in a file, and marking
+  every job with a registry or a table would take exactness from the ordinary ones. That left wrong exact answers, so [they are marked now](../bugs/jobs/format-5-believed.md).
 
 ## What is not done
 

@@ -5,7 +5,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.SavedJob;
-import dev.weir.engine.node.JobDeparture;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.gateway.log.TotalsCopier;
 import dev.weir.gateway.row.UnanswerableException;
@@ -67,12 +66,7 @@ final class TotalsCommand {
           Tally::missing,
           "have no result, so totals over them stay open. If nodes owe them, save while those run");
       warn(saved.tallies(), Tally::inexact, "are not exact, and cannot be recounted after a move");
-      JobDeparture.tablesLackedBy(saved.job())
-          .forEach(
-              table ->
-                  System.err.printf(
-                      "weir: The copy lacks the rows of table %s, since its history does not have those of that time.%n",
-                      table));
+      saved.warnings().forEach(warning -> System.err.println("weir: " + warning));
       return 0;
     }
 

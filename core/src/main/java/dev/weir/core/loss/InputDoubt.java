@@ -20,6 +20,9 @@ public record InputDoubt(long fromMs, long toMs) {
       "Kafka restarted, was restored or changed leaders, and no node could see that it kept every"
           + " event, or the record of what nodes saw is lost, or the job was moving here";
 
+  public static final String CAUSE_OF_MOVE =
+      "the job was moving here, so events may have gone to the cluster that it left";
+
   /** A doubt as it is recorded. Once accepted, it stays so. */
   public record Entry(InputDoubt doubt, boolean isAccepted) {
 
@@ -70,9 +73,7 @@ public record InputDoubt(long fromMs, long toMs) {
 
   /** The same as {@link #CAUSE}, unless it begins when the job came to this cluster. */
   public String cause(long movedMs) {
-    return movedMs > 0 && fromMs == movedMs
-        ? "the job was moving here, so events may have gone to the cluster that it left"
-        : CAUSE;
+    return movedMs > 0 && fromMs == movedMs ? CAUSE_OF_MOVE : CAUSE;
   }
 
   /** Tells an operator how to end it. The command comes last, so that it can be copied. */

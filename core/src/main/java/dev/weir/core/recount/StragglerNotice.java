@@ -62,6 +62,11 @@ public record StragglerNotice(
     return new StragglerNotice(boundaryMs, offsets, isAnswered, true, lateSchemas, writtenTo);
   }
 
+  /** Of its record, which replaces any earlier notice of the same boundary. */
+  public String key() {
+    return "stragglers " + boundaryMs;
+  }
+
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(boundaryMs).number(offsets);
     out.flag(isAnswered).flag(isCorrected);

@@ -137,12 +137,10 @@ public final class InputLossWatcher implements WorkerThread.Task {
         topic.catchUp();
         lostFindings
             .doubt(topic, context.history(), context.clock()::nowMs)
-            .or(() -> lostFindings.doubtOfMove(topic, context.history(), context.clock()::nowMs))
-            .ifPresent(
-                doubt -> {
-                  topic.replaceLostFindings(doubt);
-                  report(doubt);
-                });
+            .ifPresent(doubt -> recordFirst(doubt, InputDoubt.CAUSE));
+        lostFindings
+            .doubtOfMove(topic, context.history(), context.clock()::nowMs)
+            .ifPresent(doubt -> recordFirst(doubt, InputDoubt.CAUSE_OF_MOVE));
         hasCaughtUp = true;
       }
       recreation.check(topic::saveAgain);
@@ -162,6 +160,11 @@ public final class InputLossWatcher implements WorkerThread.Task {
       steppedNs = System.nanoTime();
       WorkerThread.rest(EVERY.toMillis());
     }
+  }
+
+  private void recordFirst(InputDoubt doubt, String cause) {
+    topic.replaceLostFindings(doubt);
+    report(doubt, cause);
   }
 
   private boolean isStale() {
@@ -246,14 +249,14 @@ public final class InputLossWatcher implements WorkerThread.Task {
     List<InputDoubt> doubts = detector.narrowDoubts(finding);
     topic.save(finding, doubts);
     forgetAnswered(finding);
-    doubts.forEach(this::report);
+    doubts.forEach(doubt -> report(doubt, InputDoubt.CAUSE));
   }
 
-  private void report(InputDoubt doubt) {
+  private void report(InputDoubt doubt, String cause) {
     LOG.error(
         "The time {} is in doubt: {}. {}",
         doubt,
-        doubt.cause(context.history().get().movedMs()),
+        cause,
         doubt.advice(context.kafka().bootstrap(), context.topics().namespace()));
   }
 

@@ -1,8 +1,15 @@
 package dev.weir.engine.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.SchemaMiss;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.SavedJob;
+import dev.weir.engine.job.SchemaMissNotes;
+import dev.weir.engine.recount.UnseenStragglers;
 import dev.weir.engine.table.TableAtMove;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -13,23 +20,25 @@ import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds to a {@link SavedJob} the places from which its {@link JobArrival} reads on. */
+/** Reads a {@link SavedJob}, with the places from which its {@link JobArrival} reads on. */
 public final class JobDeparture {
 
   private static final Logger LOG = LoggerFactory.getLogger(JobDeparture.class);
 
   private JobDeparture() {}
 
-  /** Adds where each input that producers stamp was cut, and each followed table's rows. */
-  public static SavedJob withCutsAndTables(KafkaSettings kafka, SavedJob saved) {
-    JobHistory history = JobHistory.of(saved.versions());
+  /** As {@link SavedJob#read}, with where the input was cut and each followed table's rows. */
+  public static SavedJob read(KafkaSettings kafka, JobHistory history, long untilMs) {
+    SavedJob saved = SavedJob.read(kafka, history, untilMs);
     List<String> cutsTopics = cutsTopicsOf(new TopicNames(saved.namespace()), history);
     List<SavedJob.Note> notes = new ArrayList<>(saved.notes());
     List<SavedJob.Landmark> landmarks = new ArrayList<>();
@@ -41,6 +50,9 @@ public final class JobDeparture {
           landmarks.addAll(landmarksOf(kafka, history.inputTopics().get(source), cut));
         }
       }
+    }
+    if (noticesIn(saved).noneMatch(notice -> notice.boundaryMs() == untilMs)) {
+      noticeOfLastWindow(kafka, history, untilMs).ifPresent(notes::add);
     }
     Map<String, List<byte[]>> tables = new TreeMap<>();
     for (FollowedTable table : tablesOf(saved)) {
@@ -75,13 +87,60 @@ public final class JobDeparture {
     }
   }
 
-  /** The names of the followed tables whose rows a copy does not have. */
-  public static List<String> tablesLackedBy(SavedJob saved) {
-    return tablesOf(saved).stream()
+  /** Only the next window would show that the last one lacks stragglers, and the copy has none. */
+  private static Optional<SavedJob.Note> noticeOfLastWindow(
+      KafkaSettings kafka, JobHistory history, long untilMs) {
+    long found = 0;
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      found = UnseenStragglers.before(kafka, admin, history, untilMs);
+    } catch (KafkaException | SetupException e) {
+      LOG.warn(
+          "The input cannot be searched for events that the last window lacks: {}", e.getMessage());
+    }
+    var notice = new StragglerNotice(untilMs, found);
+    String topic = new TopicNames(history.outline(history.latest()).namespace()).inputEnds();
+    byte[] key = notice.key().getBytes(UTF_8);
+    return Optional.of(
+            new SavedJob.Note(
+                topic, TopicNames.INPUT_LOSSES, key, notice.toBytes(), history.first().id()))
+        .filter(any -> notice.offsets() > 0);
+  }
+
+  private static Stream<StragglerNotice> noticesIn(SavedJob saved) {
+    String topic = new TopicNames(saved.namespace()).inputEnds();
+    return saved.notes().stream()
+        .filter(note -> note.topic().equals(topic))
+        .flatMap(note -> StragglerNotice.parse(note.value()).stream());
+  }
+
+  /** What a copy lacks that nodes here could yet have made up for, and that no rollup shows. */
+  public static List<String> warnings(KafkaSettings kafka, JobHistory history, SavedJob saved) {
+    List<String> warnings = new ArrayList<>();
+    Map<Long, Boolean> isCorrected = new TreeMap<>();
+    noticesIn(saved).forEach(notice -> isCorrected.put(notice.boundaryMs(), notice.isAnswered()));
+    long uncorrected = isCorrected.values().stream().filter(is -> !is).count();
+    if (uncorrected > 0) {
+      warnings.add(
+          "%d windows await a correction, and totals over them stay open after a move. Save again once nodes have made it."
+              .formatted(uncorrected));
+    }
+    long unconfirmed =
+        new SchemaMissNotes(kafka, history)
+            .unconfirmed(0, saved.untilMs()).stream().map(SchemaMiss::windowMs).distinct().count();
+    if (unconfirmed > 0) {
+      warnings.add(
+          "%d windows have schemas that the registry has not confirmed. If it has reused an id, they cannot be corrected after a move."
+              .formatted(unconfirmed));
+    }
+    tablesOf(saved).stream()
         .filter(table -> !saved.tables().containsKey(table.id()))
-        .map(FollowedTable::name)
+        .map(
+            table ->
+                "The copy lacks the rows of table %s, since its history does not have those of that time."
+                    .formatted(table.name()))
         .distinct()
-        .toList();
+        .forEach(warnings::add);
+    return warnings;
   }
 
   private static List<FollowedTable> tablesOf(SavedJob saved) {

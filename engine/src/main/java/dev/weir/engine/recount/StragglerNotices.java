@@ -115,7 +115,7 @@ final class StragglerNotices {
   }
 
   private void write(StragglerNotice notice) {
-    byte[] key = RecountPublisher.key("stragglers " + notice.boundaryMs());
+    byte[] key = RecountPublisher.key(notice.key());
     String topic = context.topics().inputEnds();
     var record = context.record(topic, TopicNames.INPUT_LOSSES, key, notice.toBytes());
     KafkaFutures.await(context.bulkProducer().send(record));

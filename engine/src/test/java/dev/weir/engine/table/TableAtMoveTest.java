@@ -47,7 +47,7 @@ class TableAtMoveTest {
   }
 
   private List<String> ownersAfterTheSave(String... ids) {
-    return Stream.of(ids).map(id -> site.ownerOf(id, untilMs + PANE_MS)).toList();
+    return Stream.of(ids).map(id -> site.ownerOf(id, untilMs + GAP_MS / 2)).toList();
   }
 
   @Test

@@ -35,7 +35,7 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
   private static final long PAUSE_MS = 500;
 
   /** What a save has written. */
-  public record Saved(SavedJob job, List<WholeRollups.Tally> tallies) {}
+  public record Saved(SavedJob job, List<WholeRollups.Tally> tallies, List<String> warnings) {}
 
   /** It writes nothing to Kafka, and needs no node. */
   public Saved save(JobHistory known, StoreRoom room) throws IOException {
@@ -58,10 +58,10 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
       if (now.at(whole.untilMs() - 1).shards() > store.shards()) {
         throw new SetupException("The job has just gained shards. Run this again.");
       }
-      SavedJob job =
-          JobDeparture.withCutsAndTables(kafka, SavedJob.read(kafka, now, whole.untilMs()));
+      SavedJob job = JobDeparture.read(kafka, now, whole.untilMs());
+      List<String> warnings = JobDeparture.warnings(kafka, now, job);
       folder.finish(new TotalsFolder.Contents(job, periods), file);
-      return new Saved(job, whole.tallies());
+      return new Saved(job, whole.tallies(), warnings);
     }
   }
 

@@ -35,9 +35,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +148,56 @@ class MovedJobIT {
       put(moved, limits, "c1", "{\"most\":1}");
       await().atMost(Site.PATIENCE).until(() -> alerts(moved).contains("c1"));
       assertThat(alerts(moved)).containsExactly("c1");
+    }
+  }
+
+  /** A broker whose clock steps back writes such a record. Here the topic lets a producer do it. */
+  @Test
+  void anEventThatIsStampedIntoTheLastSavedWindowKeepsItFromBeingBilled() throws Exception {
+    try (Site site = new Site(folder, "20s", WITH_IDS);
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      sendStamped(site, "seen", 0);
+      long firstMs =
+          JobHistory.read(site.kafka(), site.topics()).orElseThrow().first().firstWindowMs();
+      awaitBill(site, firstMs, Map.of("cseen", 7L));
+      node.stop(Site.PATIENCE);
+      assertThat(site.run("totals save", "--to", folder.resolve("whole")))
+          .doesNotContain("await a correction");
+      long untilMs = new TotalsFolder(folder.resolve("whole")).read().job().untilMs();
+      var input = new ConfigResource(ConfigResource.Type.TOPIC, site.input());
+      var stamps =
+          new AlterConfigOp(
+              new ConfigEntry("message.timestamp.type", "CreateTime"), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(input, List.of(stamps))).all().get();
+      try (var producer = site.kafka().patient().producer(Map.of())) {
+        var straggler =
+            new ProducerRecord<byte[], byte[]>(
+                site.input(), 0, untilMs - 1, null, "{}".getBytes(UTF_8));
+        await()
+            .atMost(Site.PATIENCE)
+            .until(
+                () ->
+                    admin
+                        .describeConfigs(List.of(input))
+                        .all()
+                        .get()
+                        .get(input)
+                        .get("message.timestamp.type")
+                        .value()
+                        .equals("CreateTime"));
+        assertThat(producer.send(straggler).get().timestamp()).isLessThan(untilMs);
+      }
+
+      assertThat(site.run("totals save", "--to", folder.resolve("short")))
+          .contains("1 windows await a correction");
+      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      Site.succeed(site.start("totals load", "--from", folder.resolve("short")));
+
+      assertThat(refusal(site, "bill --query q", range(site, firstMs, untilMs)))
+          .contains("another cluster");
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.engine.job.JobHistory;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.formats.LocalRegistry;
@@ -87,6 +88,38 @@ class SchemaMissesIT {
     registry.failWith(0);
 
     awaitCorrectionWith("invalid_input");
+  }
+
+  @Test
+  void afterAMoveSuchAWindowCannotBeCorrectedAndIsNotBilled(@TempDir Path copy) {
+    registry.register(1, "AVRO", SCHEMA.formatted("price", "items"));
+    send(IntStream.of(1));
+    awaitKey(site.topics().schemas(), "1@.*");
+    registry.failWith(503);
+    registry.register(1, "AVRO", SCHEMA.formatted("items", "price"));
+    send(IntStream.of(1));
+    awaitKey(site.topics().schemas(), "unconfirmed schema .* 1");
+    site.awaitWindowsPast(System.currentTimeMillis());
+    assertThat(site.run("totals save", "--to", copy)).contains("the registry has not confirmed");
+    node.stop(Site.PATIENCE);
+    await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+    Site.succeed(site.start("totals load", "--from", copy));
+    JobHistory moved = JobHistory.read(site.kafka(), site.topics()).orElseThrow();
+    site.startNode("--roles", "reader,merger");
+
+    registry.failWith(0);
+
+    awaitKey(site.topics().inputEnds(), "stragglers .*");
+    MistakesIT.assertExplained(
+        site.start(
+            "bill",
+            "--namespace",
+            site.topics().namespace(),
+            "--from",
+            moved.versions().get(0).firstWindowMs(),
+            "--to",
+            moved.movedMs()),
+        "another cluster");
   }
 
   /** A transaction that is open at its close leaves a window that needs a recount. */

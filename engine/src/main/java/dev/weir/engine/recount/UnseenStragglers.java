@@ -1,0 +1,65 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.engine.job.JobHistory;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TimeSearch;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+
+/** Finds in the log what was stamped into a closed window, when no later result can tell of it. */
+public final class UnseenStragglers {
+
+  private UnseenStragglers() {}
+
+  /** How many records lie between a window's result and the first record of a later time. */
+  public static long before(KafkaSettings kafka, Admin admin, JobHistory history, long boundaryMs) {
+    Map<TopicPartition, Long> closedAt = closingOffsets(kafka, admin, history, boundaryMs);
+    if (closedAt.isEmpty()) {
+      return 0;
+    }
+    var found = new AtomicLong();
+    try (var reader = new TopicReader(kafka)) {
+      // The ends come first, so that no record of a later time is before them unless it is found.
+      Map<TopicPartition, Long> ends = new HashMap<>(reader.ends(List.copyOf(closedAt.keySet())));
+      new TimeSearch(admin)
+          .first(closedAt.keySet(), boundaryMs)
+          .forEach((partition, later) -> ends.merge(partition, later.offset(), Math::min));
+      ends.entrySet().removeIf(end -> end.getValue() <= closedAt.get(end.getKey()));
+      reader.readRanges(
+          closedAt::get, ends, RecordSink.of(any -> found.incrementAndGet()), () -> false);
+    }
+    return found.get();
+  }
+
+  /** Where the result closed each partition that brokers stamp. A cut has no stragglers. */
+  private static Map<TopicPartition, Long> closingOffsets(
+      KafkaSettings kafka, Admin admin, JobHistory history, long boundaryMs) {
+    long windowMs = history.windowBefore(boundaryMs);
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    if (history.at(windowMs).byArrival()) {
+      return offsets;
+    }
+    try (var reader = new JobTopicRangeReader(kafka, admin)) {
+      PublishedOffsetRanges known = reader.extents(history, windowMs);
+      int partitions =
+          known.has(windowMs) && known.lostWindows().isEmpty()
+              ? known.partitionsToRead(windowMs)
+              : 0;
+      for (int number = 0; number < partitions; number++) {
+        TopicPartition partition = history.partitions().at(number);
+        if (known.of(windowMs, number).closed()
+            && !history.at(windowMs).isByArrival(partition.topic())) {
+          offsets.put(partition, known.of(windowMs, number).to());
+        }
+      }
+    }
+    return offsets;
+  }
+}

@@ -1,0 +1,16 @@
+# Results of format 5 were believed though they could be wrong (K-13)
+
+It was a stated limit. A review of the limits found that Weir can tell which jobs are at risk.
+
+**How it showed.** Outside cases and an upgrade trial had exact results of format 5 with misread events or uncounted late ones.
+
+**Cause.** Those mistakes leave no sign in a result, and [the decision](../../decisions/unverified-windows.md) declined to mark every job that could have met them.
+
+**Fix.** A query of format 5 or earlier is unverified if it joins a followed table, reads events with a registry's schemas, or reads an optional JSON field by a nested path (`PastMistakes`).
+The first covers Debezium's mark and late events whose row was deleted. A required field that met JSON in text was invalid already.
+
+**Cost.** Such a job needs one `weir accept --unverified` for each of those queries. Until then its old bills read the input and the table's topic. Format 5 was never a numbered release.
+
+**What is left.** A local time in the repeated hour is suspect only for the day after clocks go back.
+
+**Tests.** `UnverifiedWindowsTest`, and `StoredJobsIT` on `format-5-day`.
