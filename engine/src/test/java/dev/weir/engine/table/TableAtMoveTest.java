@@ -80,7 +80,7 @@ class TableAtMoveTest {
     site.put("a", "a", "alice");
     site.settle();
     untilMs = site.nowMs - site.nowMs % PANE_MS;
-    site.run(5 * PANE_MS);
+    site.run(GAP_MS);
     site.put("a", "a", "carol");
     site.settle();
     copy = site.save(untilMs);
