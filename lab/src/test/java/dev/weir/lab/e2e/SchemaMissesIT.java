@@ -110,16 +110,18 @@ class SchemaMissesIT {
     registry.failWith(0);
 
     awaitKey(site.topics().inputEnds(), "stragglers .*");
-    MistakesIT.assertExplained(
+    long firstMs = moved.versions().get(0).firstWindowMs();
+    ChildProcess bill =
         site.start(
             "bill",
             "--namespace",
             site.topics().namespace(),
             "--from",
-            moved.versions().get(0).firstWindowMs(),
+            firstMs,
             "--to",
-            moved.movedMs()),
-        "another cluster");
+            moved.movedMs());
+    assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
+    assertThat(bill.output()).contains("another cluster");
   }
 
   /** A transaction that is open at its close leaves a window that needs a recount. */

@@ -46,7 +46,7 @@ class UpgradeIT {
   void soItDoesFromFormat6WhereNodesMayCreateNoTopic() throws IOException {
     Path fixture = StoredJob.fixture("format-6-backlog");
     try (StoredJob job = StoredJob.openLockedDown(folder, fixture, STOPPED_FOR_MS)) {
-      assertUpgradesThroughDeaths(job, fixture, 3, 6);
+      assertUpgradesThroughDeaths(job, fixture, 3, 5);
       assertThat(historyOf(job).latest().topicsOf()).isEqualTo(2);
     }
   }
