@@ -19,7 +19,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Splits the bytes that a fetch brought of one partition into batches, checks each one's CRC, and
- * marks those of aborted transactions. No batch's header is believed before its CRC has passed.
+ * marks those that the response lists as aborted. That list must first have been completed by a
+ * {@code MarkerSearch}. No batch's header is believed before its CRC has passed.
  */
 public final class BatchSplitter {
 

@@ -1,5 +1,6 @@
 package dev.weir.kafka.connect;
 
+import dev.weir.kafka.commit.CommittedFetches;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
@@ -32,9 +34,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Time;
 
 /**
- * Puts a {@link PatientSelector} under Kafka's own clients. They have no setting or constructor for
- * that, so it takes reflection. If a new Kafka renames a field, no client can be made, and every
- * test says so.
+ * Puts a {@link PatientSelector} under Kafka's own clients, and {@link CommittedFetches} under
+ * consumers. They have no setting or constructor for that, so it takes reflection. If a new Kafka
+ * renames a field, no client can be made, and every test says so.
  */
 public final class StockClients {
   private StockClients() {}
@@ -50,7 +52,19 @@ public final class StockClients {
   /** The same, on connections that an earlier consumer has left, if there are any. */
   public static <K, V> KafkaConsumer<K, V> patient(
       KafkaConsumer<K, V> consumer, SpareConnections spares) {
-    return install(consumer, spares, "delegate", "client", "client");
+    return checkingCommits(install(consumer, spares, "delegate", "client", "client"));
+  }
+
+  private static <K, V> KafkaConsumer<K, V> checkingCommits(KafkaConsumer<K, V> consumer) {
+    try {
+      var requests = (ConsumerNetworkClient) partOf(consumer, "delegate", "client");
+      Field client = field(ConsumerNetworkClient.class, "client");
+      var network = (KafkaClient) client.get(requests);
+      client.set(requests, CommittedFetches.over(network, requests, metadataOf(consumer)));
+      return consumer;
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
   }
 
   public static Admin patient(Admin admin) {

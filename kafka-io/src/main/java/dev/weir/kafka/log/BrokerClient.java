@@ -100,6 +100,12 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
+  /** The memory of one exchange's responses, which some handlers need for longer. */
+  private static final class Kept {
+    final List<ByteBuffer> buffers = new ArrayList<>();
+    int users;
+  }
+
   final FetchGate gate = FetchGate.OF_THIS_PROCESS;
 
   private final InputPartitions partitions;
@@ -125,6 +131,7 @@ public final class BrokerClient implements AutoCloseable {
   private final ArrayDeque<BooleanSupplier> deferred = new ArrayDeque<>();
   private final ArrayDeque<Runnable> sequels = new ArrayDeque<>();
   private Arriving handled;
+  private Kept kept;
   private FetchPriority priority = FetchPriority.LIVE;
   private int leadersVersion = -1;
 
@@ -498,7 +505,9 @@ public final class BrokerClient implements AutoCloseable {
     while (!sequels.isEmpty()) {
       sequels.remove().run();
     }
-    selector.completedReceives().forEach(receive -> received.add(receive.payload()));
+    List<ByteBuffer> inUse = kept == null ? received : kept.buffers;
+    kept = null;
+    selector.completedReceives().forEach(receive -> inUse.add(receive.payload()));
     selector.clearCompletedReceives();
     closeSilentConnections(nowMs);
   }
@@ -574,6 +583,21 @@ public final class BrokerClient implements AutoCloseable {
   /** Says whether responses may take a little longer, if that saves CPU. */
   public void beUnhurried(boolean unhurried) {
     selector.gather(unhurried);
+  }
+
+  /**
+   * During a handler, keeps its response good past any {@link #recycle}, until the first one after
+   * the result is run. That must be in a later exchange.
+   */
+  Runnable keepResponse() {
+    Kept these = kept == null ? new Kept() : kept;
+    kept = these;
+    these.users++;
+    return () -> {
+      if (--these.users == 0) {
+        received.addAll(these.buffers);
+      }
+    };
   }
 
   /** Reuses the memory of every response so far. */

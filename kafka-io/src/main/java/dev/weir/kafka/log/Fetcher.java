@@ -7,6 +7,8 @@ import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.batch.BatchSplitter;
 import dev.weir.kafka.batch.FetchedBatch;
 import dev.weir.kafka.batch.RecordIterator;
+import dev.weir.kafka.commit.FetchAnswers;
+import dev.weir.kafka.commit.MarkerSearch;
 import dev.weir.kafka.connect.BrokerTraffic;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,7 +20,6 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -26,7 +27,10 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Time;
 
-/** Fetches committed input as whole batches, without decompressing them. */
+/**
+ * Fetches committed input as whole batches, without decompressing them. A transactional batch has
+ * events only once its commit marker has been read.
+ */
 public final class Fetcher {
 
   private static final int PARTITION_BYTES = 2 << 20;
@@ -39,6 +43,7 @@ public final class Fetcher {
   private final RecordIterator iterator = new RecordIterator();
   private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
   private final Map<String, FetchShare> shares = new HashMap<>();
+  private final MarkerSearch.Memory markers = new MarkerSearch.Memory();
   private long usualBatchBytes;
 
   public Fetcher(BrokerClient brokers) {
@@ -83,7 +88,7 @@ public final class Fetcher {
     // The gate may hold it back, and the topic's id must be the one that the caller knew.
     Map<TopicPartition, FetchRequest.PartitionData> data = partitionData(wants);
     if (!isInput) {
-      send(broker, request(data, waitMs, limit.bytes()), !limit.canShrink(), sizer, handler);
+      send(broker, request(data, waitMs, limit.bytes()), !limit.canShrink(), true, sizer, handler);
       return;
     }
     long wanted = Math.min(limit.bytes(), 1 + wants.stream().mapToLong(Want::mostBytes).sum());
@@ -106,6 +111,7 @@ public final class Fetcher {
                       broker,
                       request(data, waitMs, Math.min(bytes, limit.bytes())),
                       !limit.canShrink(),
+                      true,
                       meter,
                       handler));
           return allowed.isPresent();
@@ -134,12 +140,13 @@ public final class Fetcher {
 
   /**
    * Fetches at most one batch, only to learn each partition's outcome. A fetch is the only request
-   * that a broker checks against the topic's id and the last leader epoch.
+   * that a broker checks against the topic's id and the last leader epoch. The batch's events must
+   * not be counted, since its transaction is not followed to its marker.
    */
   public void probe(
       Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     Consumer<FetchTiming> meter = timing -> brokers.gate.charge(addressOf(broker), timing, nowMs());
-    send(broker, request(partitionData(wants), 0, 1), true, meter, handler);
+    send(broker, request(partitionData(wants), 0, 1), true, false, meter, handler);
   }
 
   private Map<TopicPartition, FetchRequest.PartitionData> partitionData(List<Want> wants) {
@@ -171,33 +178,78 @@ public final class Fetcher {
       Node broker,
       FetchRequest.Builder request,
       boolean isPatient,
+      boolean areEventsUsed,
       Consumer<FetchTiming> meter,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
-    Map<Uuid, String> names = new HashMap<>();
-    request.fetchData().forEach((partition, data) -> names.put(data.topicId, partition.topic()));
+    var asked = request.fetchData();
     brokers.send(
         broker,
         request,
         FetchResponse.class,
         isPatient,
         response -> {
+          var parts = response.map(its -> FetchAnswers.byPartition(asked, its)).orElse(Map.of());
           Map<Integer, Fetched<FetchedBatch>> answers = new HashMap<>();
-          long bytes = 0;
-          for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
-            // Newer versions of the response name a topic by its id alone.
-            String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
-            for (var part : topic.partitions()) {
-              var asked = request.fetchData().get(new TopicPartition(name, part.partitionIndex()));
-              answers.put(partitions.numberOf(name, part.partitionIndex()), parse(asked, part));
-              bytes += FetchResponse.recordsSize(part);
-            }
-          }
-          BrokerTraffic.INPUT.add(broker.id(), isInput ? bytes : 0);
-          meter.accept(
-              brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0)));
-          losses.screen(request.fetchData(), answers);
-          handler.accept(answers);
+          Consumer<TopicPartition> parse =
+              each ->
+                  answers.put(
+                      partitions.numberOf(each.topic(), each.partition()),
+                      parse(asked.get(each), parts.get(each)));
+          parts.keySet().forEach(parse);
+          meter.accept(measure(broker, response));
+          // Only these are parsed twice, so other input pays nothing for the search.
+          List<TopicPartition> unproven =
+              areEventsUsed && isolation == IsolationLevel.READ_COMMITTED
+                  ? withTransactions(answers)
+                  : List.of();
+          var search = new MarkerSearch(markers);
+          unproven.forEach(each -> search.add(each, asked.get(each), parts.get(each)));
+          run(
+              search,
+              broker,
+              () -> {
+                unproven.forEach(parse);
+                losses.screen(asked, answers);
+                handler.accept(answers);
+              });
         });
+  }
+
+  private List<TopicPartition> withTransactions(Map<Integer, Fetched<FetchedBatch>> answers) {
+    return answers.entrySet().stream()
+        .filter(each -> each.getValue().batches().stream().anyMatch(FetchedBatch::isTransactional))
+        .map(each -> partitions.at(each.getKey()))
+        .toList();
+  }
+
+  private void run(MarkerSearch search, Node broker, Runnable whenDone) {
+    Runnable release = search.isDone() ? () -> {} : brokers.keepResponse();
+    search.run(
+        (request, next) ->
+            brokers.send(
+                broker,
+                request,
+                FetchResponse.class,
+                response -> {
+                  brokers.gate.charge(addressOf(broker), measure(broker, response), nowMs());
+                  next.accept(response);
+                }),
+        () -> {
+          release.run();
+          whenDone.run();
+        });
+  }
+
+  /** Counts a response as traffic, during its handler. */
+  private FetchTiming measure(Node broker, Optional<FetchResponse> response) {
+    long bytes = 0;
+    for (var topic : response.map(its -> its.data().responses()).orElse(List.of())) {
+      for (var part : topic.partitions()) {
+        bytes += FetchResponse.recordsSize(part);
+      }
+    }
+    BrokerTraffic.INPUT.add(broker.id(), isInput ? bytes : 0);
+    return brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0));
   }
 
   private Fetched<FetchedBatch> parse(

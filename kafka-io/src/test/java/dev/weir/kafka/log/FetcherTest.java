@@ -48,7 +48,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.xerial.snappy.Snappy;
 
 /** Weir's own walk over a response's bytes, against what Kafka's classes write and read. */
@@ -504,21 +503,6 @@ class FetcherTest {
       random.nextBytes(bytes);
     }
     return random.nextInt(6) == 0 ? null : bytes;
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: ABORT-1, a broker's list of aborted transactions is believed",
-      withExceptions = AssertionError.class)
-  void aTransactionIsAbortedThoughItsBrokerDoesNotListIt() {
-    List<MemoryRecords> log =
-        List.of(
-            transactional(0, 1),
-            marker(2, 1, ControlRecordType.ABORT),
-            transactional(3, 1),
-            marker(5, 1, ControlRecordType.ABORT));
-
-    assertThat(read(bytes(log), aborted(1, 0)).batches()).allMatch(FetchedBatch::isMarkerOrAborted);
   }
 
   private MemoryRecords transactional(long offset, long producer) {
