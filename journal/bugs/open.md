@@ -5,7 +5,6 @@
 
 | Id | Symptom | Test |
 |---|---|---|
-| ABORT-1 | Kafka can [leave aborted transactions out of a fetch's list](kafka/aborted-on-a-follower.md), and Weir believes it | `FetcherTest` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
