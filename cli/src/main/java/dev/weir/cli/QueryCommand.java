@@ -115,6 +115,15 @@ final class QueryCommand implements Callable<Integer> {
       description = "Join the rows that followed tables have now, not those of each event's time.")
   private boolean joinsPresentRows;
 
+  // Answers where only producers' timestamps date a table's changes. Off because a wrong clock then
+  // joins an event to another row than it had. Turn it on if those clocks are right. See
+  // journal/bugs/tables/query-by-a-slow-clock.md.
+  @Option(
+      names = "--trust-table-timestamps",
+      description =
+          "Date a followed table's changes by their producers' timestamps, where no job recorded them.")
+  private boolean trustsTableTimestamps;
+
   @Mixin private ShortfallOptions shortfallOptions;
 
   @Parameters(paramLabel = "SQL", description = "With no window function, the range is the window.")
@@ -192,7 +201,7 @@ final class QueryCommand implements Callable<Integer> {
       }
       BillShortfalls shortfalls = judge(answer, job.tolerance());
       explainRange(query, input, reading.located());
-      pastRows.ifPresent(QueryCommand::explainRows);
+      pastRows.ifPresent(this::judgeRows);
 
       boolean isPrinted = AnswerCsv.print(query, answer, System.out);
       explain(query, answer);
@@ -264,12 +273,17 @@ final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  private static void explainRows(RowsOfTheTime rows) {
+  private void judgeRows(RowsOfTheTime rows) {
     for (String table : rows.datedByProducers()) {
-      note(
+      String doubt =
           "No job recorded when the rows of "
               + table
-              + " changed, so the answer is right only if their producers' timestamps are.");
+              + " changed, so the answer is right only if their producers' timestamps are.";
+      if (!trustsTableTimestamps) {
+        throw new SetupException(
+            doubt + " Give --trust-table-timestamps if so, or --present-rows to join today's.");
+      }
+      note(doubt);
     }
   }
 

@@ -15,6 +15,9 @@ import java.util.Optional;
  * @param zone of a timestamp that has no offset
  * @param nullIf the values that stand for null
  * @param rounds whether a decimal with too many digits after its point is rounded, and not illegal
+ * @param isId whether it is read to tell events apart, and so just as it was written: with no
+ *     default from a schema, no stand-in for half a surrogate pair, and in a header whatever the
+ *     record's value is
  */
 public record FieldReading(
     boolean strict,
@@ -22,7 +25,8 @@ public record FieldReading(
     EpochUnit unit,
     ZoneId zone,
     List<String> nullIf,
-    boolean rounds) {
+    boolean rounds,
+    boolean isId) {
   public static final FieldReading USUAL =
       new FieldReading(
           false, Optional.empty(), EpochUnit.MILLISECONDS, ZoneOffset.UTC, List.of(), true);
@@ -30,6 +34,21 @@ public record FieldReading(
   public static final FieldReading STRICT =
       new FieldReading(
           true, Optional.empty(), EpochUnit.MILLISECONDS, ZoneOffset.UTC, List.of(), false);
+
+  /** One that is no id. */
+  public FieldReading(
+      boolean strict,
+      Optional<String> header,
+      EpochUnit unit,
+      ZoneId zone,
+      List<String> nullIf,
+      boolean rounds) {
+    this(strict, header, unit, zone, nullIf, rounds, false);
+  }
+
+  FieldReading asId() {
+    return new FieldReading(strict, header, unit, zone, nullIf, rounds, true);
+  }
 
   /** Null if a time must have an offset. */
   public ZoneId zoneOrNull() {

@@ -21,12 +21,13 @@ public record Unique(String field, long withinMs) {
 
   /** One source as a job that reads only its ids, which are its one field. */
   public Job jobOfIds(Job job, int source) {
+    Field id = idIn(job, source).orElseThrow();
     Query reading =
         new Query(field, List.of(0), Condition.ALWAYS, List.of(), 0.01, 0.95, job.deadlineMs());
     return new Job(
         job.namespace(),
         job.topics().get(source),
-        List.of(idIn(job, source).orElseThrow().asOptional()),
+        List.of(id.asOptional().readAs(id.reading().asId())),
         List.of(),
         Optional.empty(),
         job.windowLengthMs(),

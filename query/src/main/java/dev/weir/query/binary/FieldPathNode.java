@@ -43,6 +43,7 @@ final class FieldPathNode {
   private final Map<Integer, ZoneId> zones = new HashMap<>();
 
   private boolean entersCollections;
+  private boolean isId;
 
   static FieldPathNode treeOf(List<Field> members) {
     FieldPathNode top = new FieldPathNode();
@@ -58,6 +59,7 @@ final class FieldPathNode {
         member = next;
       }
       member.fields.add(index);
+      member.isId |= field.reading().isId();
       if (field.type() == Field.Type.TIMESTAMP) {
         member.zones.put(index, field.reading().zone());
       }
@@ -77,6 +79,11 @@ final class FieldPathNode {
   /** The node of every item, if this member is a list that {@code each} goes through. */
   FieldPathNode eachItem() {
     return at(Each.ITEM);
+  }
+
+  /** Whether an id ends here, which a schema's default is not. */
+  boolean isId() {
+    return isId;
   }
 
   /** Whether some path goes on from here. */

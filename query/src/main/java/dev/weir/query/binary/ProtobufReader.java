@@ -136,8 +136,7 @@ final class ProtobufReader implements RecordReader {
             + Decoder.UNREADABLE_SCHEMA
             + "no file defines it";
       }
-      if (field != null
-          && (hasValueIfAbsent(field, parent) || message.values().containsKey(field))) {
+      if (field != null && hasValue(field, parent, message.values().get(field))) {
         Object value = valueOf(message, field);
         // In a strict field empty text is illegal, and an empty wrapper is null.
         boolean isNull =
@@ -195,8 +194,21 @@ final class ProtobufReader implements RecordReader {
     return problem;
   }
 
+  /** The value that was found is null if the message has none. */
+  private static boolean hasValue(FieldDescriptor field, FieldPathNode parent, Object found) {
+    return found == null
+        ? hasValueIfAbsent(field, parent)
+        : !(isAbsentAtDefault(field, parent) && found.equals(field.getDefaultValue()));
+  }
+
   static boolean hasValueIfAbsent(FieldDescriptor field, FieldPathNode parent) {
-    return !field.hasPresence() || (field.hasDefaultValue() && !parent.isStrict());
+    return !parent.at(field.getName()).isId()
+        && (!field.hasPresence() || (field.hasDefaultValue() && !parent.isStrict()));
+  }
+
+  /** Without explicit presence, a default that some encoder wrote out is still no id. */
+  static boolean isAbsentAtDefault(FieldDescriptor field, FieldPathNode parent) {
+    return parent.at(field.getName()).isId() && !field.hasPresence() && !field.isRepeated();
   }
 
   /** Whether a type carries members that it does not declare. */

@@ -49,6 +49,7 @@ final class ProtobufTable {
     /** Whether its value must be looked at: a closed enum's unlisted one counts as absent. */
     boolean isRead;
 
+    boolean isAbsentAtDefault;
     Object ifAbsent;
     byte[][] symbols;
 
@@ -113,6 +114,7 @@ final class ProtobufTable {
     entry.member = member;
     entry.fields = member.fields();
     entry.bit = bit;
+    entry.isAbsentAtDefault = ProtobufReader.isAbsentAtDefault(field, parent);
     entry.isRead =
         entry.fields.length > 0
             || (member.leadsOn()
@@ -228,6 +230,9 @@ final class ProtobufTable {
         entry.member.set(ProtobufReader.valueOf(entry.field, text), into.objects);
       }
       return true;
+    }
+    if (entry.isAbsentAtDefault && (end == start || (buffer[start] & 0x7F) == 0)) {
+      return false; // It may be the default, in any of its encodings.
     }
     long raw = entry.wireType == WIRETYPE_VARINT ? Varints.value(buffer, start, end) : -1;
     boolean is32Bits = raw >>> Integer.SIZE == 0;

@@ -28,6 +28,10 @@ final class HeaderDecoder implements Decoder, FullEventReader {
   private final int[] inHeaders;
   private final byte[][] names;
   private final BadFields bad;
+
+  /** A copy is known by an id in its header even if its value is malformed. */
+  private final boolean readsOnlyAnId;
+
   private KafkaRecord record;
 
   // Of the last decode.
@@ -43,6 +47,7 @@ final class HeaderDecoder implements Decoder, FullEventReader {
             .map(field -> field.reading().header().orElse("").getBytes(UTF_8))
             .toArray(byte[][]::new);
     bad = new BadFields(job);
+    readsOnlyAnId = fields.stream().allMatch(field -> field.reading().isId());
   }
 
   @Override
@@ -85,7 +90,12 @@ final class HeaderDecoder implements Decoder, FullEventReader {
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
     blamesHeader = false;
-    String problem = values.decode(buffer, start, length, into);
+    String problem = null;
+    if (readsOnlyAnId) {
+      into.forgetBadFields();
+    } else {
+      problem = values.decode(buffer, start, length, into);
+    }
     if (problem != null && !into.hasBadFields()) {
       return problem;
     }

@@ -116,7 +116,11 @@ final class TimeFormat {
         QUOTED_OR_LETTER
             .matcher(pattern)
             .replaceAll(found -> Matcher.quoteReplacement(asRead(found.group(), isOfHalfDay)));
-    return DateTimeFormatter.ofPattern(asRead, Locale.US).withZone(ZoneOffset.UTC);
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(asRead)
+        .toFormatter(Locale.US)
+        .withZone(ZoneOffset.UTC);
   }
 
   /** A year is one of weeks only beside a week. */
@@ -240,7 +244,9 @@ final class TimeFormat {
     Predicate<Boolean> isNamed =
         summer ->
             IntStream.of(TimeZone.SHORT, TimeZone.LONG)
-                .anyMatch(style -> text.contains(region.getDisplayName(summer, style, Locale.US)));
+                .mapToObj(style -> region.getDisplayName(summer, style, Locale.US))
+                .anyMatch(
+                    name -> text.toUpperCase(Locale.US).contains(name.toUpperCase(Locale.US)));
     boolean isSummer = isNamed.test(true);
     if (rules.isFixedOffset() || isSummer == isNamed.test(false)) {
       return inRegion.getZone();

@@ -63,16 +63,22 @@ public final class TimestampParser {
 
   /**
    * When a zone's clocks show a time. If they show it twice, as when summer time ends, it is the
-   * moment nearer to the record's timestamp, and ILLEGAL if that is {@link Event#NO_RECORD}.
+   * moment nearer to the record's timestamp. It is ILLEGAL if that is {@link Event#NO_RECORD}, or
+   * is over half the clocks' step from both moments, as in a backfill.
    */
   static long inZone(LocalDateTime time, ZoneId zone, long recordMs) {
     ZonedDateTime first = time.atZone(zone);
     long firstMs = first.toInstant().toEpochMilli();
     long secondMs = first.withLaterOffsetAtOverlap().toInstant().toEpochMilli();
-    if (firstMs != secondMs && recordMs == Event.NO_RECORD) {
+    long halfStepMs = (secondMs - firstMs) / 2;
+    boolean isNear =
+        recordMs != Event.NO_RECORD
+            && firstMs - halfStepMs <= recordMs
+            && recordMs <= secondMs + halfStepMs;
+    if (firstMs != secondMs && !isNear) {
       return ILLEGAL;
     }
-    return recordMs > firstMs + (secondMs - firstMs) / 2 ? secondMs : firstMs;
+    return recordMs > firstMs + halfStepMs ? secondMs : firstMs;
   }
 
   private static long offsetMinutes(byte[] text, int at, int end) {

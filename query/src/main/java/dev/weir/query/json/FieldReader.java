@@ -28,6 +28,7 @@ public final class FieldReader {
   private final Field field;
   private final ByteLiteral[] values;
   private final boolean isLiteral;
+  private final boolean isTextId;
   private final boolean isPlainText;
   private final boolean isPlainInteger;
 
@@ -54,6 +55,7 @@ public final class FieldReader {
     takesPlain = isLiteral || noNumberIsNull;
     takesCommon =
         !field.reading().strict() && (field.reading().nullIf().isEmpty() || noNumberIsNull);
+    isTextId = field.isText() && field.reading().isId();
     isPlainText = isLiteral && field.isText();
     isPlainInteger = isLiteral && field.type() == Field.Type.INTEGER;
     this.values = field.values().stream().map(ByteLiteral::new).toArray(ByteLiteral[]::new);
@@ -311,8 +313,15 @@ public final class FieldReader {
       return FieldValues.set(index, field, new String(buffer, at, after - at, UTF_8), into);
     }
     byte[] text = unescaped.withRoomFor(after - at);
-    int length = JsonEscapes.unescape(buffer, at + 1, after - 1, text);
+    int length = unescape(buffer, at + 1, after - 1, text);
+    if (isTextId && !Utf8.isValid(text, 0, length)) {
+      return setValueText(text, 0, length, into); // A String would lose its half of a pair.
+    }
     return FieldValues.set(index, field, new String(text, 0, length, UTF_8), into);
+  }
+
+  private int unescape(byte[] buffer, int start, int end, byte[] into) {
+    return JsonEscapes.unescape(buffer, start, end, into, isTextId);
   }
 
   /** Whether no other spelling could save a value, so that a flood of such allocates nothing. */
@@ -344,7 +353,7 @@ public final class FieldReader {
       return false;
     }
     byte[] text = unescaped.withRoomFor(after - at);
-    int length = JsonEscapes.unescape(buffer, at + 1, after - 1, text);
+    int length = unescape(buffer, at + 1, after - 1, text);
     return setNumber(
         TimestampParser.epochMs(text, 0, length, field.reading().zoneOrNull(), into.recordMs()),
         into);
@@ -405,7 +414,7 @@ public final class FieldReader {
       return false;
     }
     byte[] text = unescaped.withRoomFor(after - start);
-    return setValueText(text, 0, JsonEscapes.unescape(buffer, start, after - 1, text), into);
+    return setValueText(text, 0, unescape(buffer, start, after - 1, text), into);
   }
 
   private boolean readNumber(byte[] buffer, int start, int end, Event into) {

@@ -38,9 +38,10 @@ final class JsonEscapes {
    * Writes the inside of a string as UTF-8, which is never longer. Half a surrogate pair is legal
    * JSON but has no UTF-8, and becomes U+FFFD.
    *
+   * @param keepsHalves whether such a half gets three bytes of its own instead, as in WTF-8
    * @return the length written, or -1 at a bad escape
    */
-  static int unescape(byte[] buffer, int start, int end, byte[] into) {
+  static int unescape(byte[] buffer, int start, int end, byte[] into, boolean keepsHalves) {
     int length = 0;
     for (int at = start; at < end; ) {
       if (buffer[at] != '\\') {
@@ -56,7 +57,7 @@ final class JsonEscapes {
       if (Character.isSurrogate(high)) {
         char low = (char) (at < end && buffer[at] == '\\' ? unit(buffer, at, end) : -1);
         boolean paired = Character.isSurrogatePair(high, low);
-        codePoint = paired ? Character.toCodePoint(high, low) : REPLACEMENT;
+        codePoint = paired ? Character.toCodePoint(high, low) : keepsHalves ? high : REPLACEMENT;
         at += paired ? 6 : 0;
       }
       length = Utf8.write(codePoint, into, length);

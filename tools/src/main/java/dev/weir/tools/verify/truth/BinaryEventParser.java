@@ -80,11 +80,15 @@ final class BinaryEventParser {
   /** Whether aliases and defaults count. */
   private final boolean fillsIn;
 
+  /** A Protobuf field that is not set is then absent, whatever its default. */
+  private final boolean readsIds;
+
   /** Of the event in hand. */
   private HiddenFields hidden;
 
-  BinaryEventParser(Encoding encoding, boolean fillsIn) {
+  BinaryEventParser(Encoding encoding, boolean fillsIn, boolean readsIds) {
     this.fillsIn = fillsIn;
+    this.readsIds = readsIds;
     this.encoding = encoding;
     schemas = new JobSchemas(encoding);
   }
@@ -316,7 +320,11 @@ final class BinaryEventParser {
       }
       Object value = message.getField(field);
       boolean absent = field.hasPresence() ? !message.hasField(field) : value.equals("");
-      Object read = absent && !(fillsIn && field.hasDefaultValue()) ? null : ofField(field, value);
+      boolean isNull =
+          readsIds
+              ? !field.isRepeated() && !message.hasField(field)
+              : absent && !(fillsIn && field.hasDefaultValue());
+      Object read = isNull ? null : ofField(field, value);
       List<String> tags =
           field.getOptions().getUninterpretedOptionList().stream()
               .map(UninterpretedOption::getIdentifierValue)

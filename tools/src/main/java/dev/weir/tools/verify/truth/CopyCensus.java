@@ -51,11 +51,11 @@ public final class CopyCensus {
     return isOpen && !queries.isEmpty();
   }
 
-  /** Takes a record, whose id by a field's name may be null. */
-  void see(int partition, long offset, long timeMs, Function<String, Object> idOf) {
+  /** Takes a record, whose id may be null. */
+  void see(int partition, long offset, long timeMs, Function<Unique, Object> idOf) {
     sightings.forEach(
         (unique, all) -> {
-          Object id = idOf.apply(unique.field());
+          Object id = idOf.apply(unique);
           if (id != null && !id.equals("")) {
             all.add(new Sighting(id, timeMs, new Place(partition, offset)));
           }

@@ -17,15 +17,18 @@ import dev.weir.core.job.JobSource;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SourceJobs;
+import dev.weir.core.job.Unique;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,10 +46,13 @@ public final class EventParser {
   private static final Pattern JSON_NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
-  /** Matches each escape in turn, a surrogate pair as one, and half of a pair as group 1. */
+  /**
+   * Matches each escape in turn, a surrogate pair as one, half of a pair as group 1, and the
+   * replacement character as group 2.
+   */
   private static final Pattern ESCAPE =
       Pattern.compile(
-          "\\\\u(?i:d[89ab]..)\\\\u(?i:d[c-f]..)|(\\\\u(?i:d[89a-f][0-9a-f]{2}))|\\\\.");
+          "\\\\u(?i:d[89ab]..)\\\\u(?i:d[c-f]..)|(\\\\u(?i:d[89a-f][0-9a-f]{2}))|(\\\\u(?i:fffd))|\\\\.");
 
   private final JsonFactory json =
       JsonFactory.builder()
@@ -62,6 +68,7 @@ public final class EventParser {
           .build();
 
   private final Job job;
+  private final int sourceNumber;
   private final int members;
   private final List<Integer> keyFields;
   private final FieldFormula[] formulas;
@@ -75,6 +82,9 @@ public final class EventParser {
   private final EventParser ofSource;
 
   private final Map<String, BitSet> readByQuery = new HashMap<>();
+
+  private final Map<Unique, EventParser> idParsers = new HashMap<>();
+  private final boolean readsIds;
 
   /** Null for JSON. */
   private final BinaryEventParser binary;
@@ -109,6 +119,8 @@ public final class EventParser {
     source = job.sources().areSeveral() ? job.sources().list().get(number) : null;
     ofSource = source == null ? null : new EventParser(SourceJobs.of(job, number));
     this.job = job;
+    sourceNumber = number;
+    readsIds = job.members().stream().anyMatch(field -> field.reading().isId());
     members = job.members().size();
     keyFields = job.keyFields();
     formulas = new FieldFormula[job.fields().size()];
@@ -124,7 +136,7 @@ public final class EventParser {
     binary =
         source != null || job.encoding().kind() == Encoding.Kind.JSON
             ? null
-            : new BinaryEventParser(job.encoding(), !job.has(JobTrait.STRICT_VALUES));
+            : new BinaryEventParser(job.encoding(), !job.has(JobTrait.STRICT_VALUES), readsIds);
     for (int field = 0; field < members; field++) {
       Member member = top;
       for (String name : job.fields().get(field).path()) {
@@ -178,16 +190,19 @@ public final class EventParser {
                             : fields[time]));
   }
 
-  /** A record's value for one of its source's own fields, or null if it has no legal one. */
-  Object member(String name, byte[] key, byte[] value, Header... headers) {
-    if (source != null) {
-      return ofSource.member(name, key, value, headers);
+  /** A record's id, or null if it has no legal one. */
+  Object idOf(Unique unique, byte[] key, byte[] value, Header... headers) {
+    EventParser ofIds =
+        idParsers.computeIfAbsent(unique, its -> new EventParser(its.jobOfIds(job, sourceNumber)));
+    if (value == null) {
+      return null;
+    } else if (ofIds.job.fields().get(0).isInHeader()) {
+      Object[] id = new Object[1];
+      ofIds.readHeader(0, List.of(headers), id, new BitSet());
+      return id[0];
     }
-    Object[] fields =
-        value == null ? null : readMembers(key, value, List.of(headers)).get(0).fields;
-    return fields == null
-        ? null
-        : fields[job.members().stream().map(Field::name).toList().indexOf(name)];
+    Object[] fields = ofIds.readMembers(key, value, List.of(headers)).get(0).fields;
+    return fields == null ? null : fields[0];
   }
 
   private List<ParsedEvent> parse(
@@ -556,13 +571,24 @@ public final class EventParser {
 
   /**
    * Half of a surrogate pair is legal JSON, and stands for the replacement character. Jackson would
-   * keep it in a value and refuse it in a name.
+   * keep it in a value and refuse it in a name. Ids must stay distinct, so there that character
+   * becomes an escape: it is doubled, and a half is spelt out after a single one.
    */
-  private static String withoutHalfPairs(String text) {
+  private String withoutHalfPairs(String text) {
+    if (readsIds) {
+      return ESCAPE.matcher(text.replace("\uFFFD", "\uFFFD\uFFFD")).replaceAll(EventParser::inId);
+    }
     if (!text.contains("\\u")) {
       return text;
     }
     return ESCAPE.matcher(text).replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD");
+  }
+
+  private static String inId(MatchResult escape) {
+    if (escape.group(1) != null) {
+      return "\uFFFD" + escape.group(1).substring(2).toLowerCase(Locale.ROOT);
+    }
+    return escape.group(2) == null ? "$0" : "\uFFFD\uFFFD";
   }
 
   /** The text of some bytes, or null if there are none or they are not strictly UTF-8. */

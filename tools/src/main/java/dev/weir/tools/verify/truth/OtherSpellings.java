@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -35,7 +37,11 @@ final class OtherSpellings {
    */
   static Object plain(Field field, Object value, Long recordMs) {
     if (value instanceof LocalDateTime time) {
-      return plain(field, nearest(time, field.reading().zone(), recordMs), recordMs);
+      try {
+        return plain(field, nearest(time, field.reading().zone(), recordMs), recordMs);
+      } catch (DateTimeException ambiguous) {
+        return value;
+      }
     }
     if (value instanceof Instant time && isListed(field, time)) {
       return null;
@@ -125,12 +131,15 @@ final class OtherSpellings {
     } else if (recordMs == null) {
       throw new DateTimeException("it occurs twice");
     }
-    return Collections.min(
-        meanings,
-        Comparator.comparing(
-            each ->
-                Duration.between(
-                        Instant.ofEpochMilli(each.toEpochMilli()), Instant.ofEpochMilli(recordMs))
-                    .abs()));
+    Function<Instant, Duration> distance =
+        each ->
+            Duration.between(each.truncatedTo(ChronoUnit.MILLIS), Instant.ofEpochMilli(recordMs))
+                .abs();
+    Instant nearer = Collections.min(meanings, Comparator.comparing(distance));
+    Duration step = Duration.between(meanings.get(0), meanings.get(1)).abs();
+    if (distance.apply(nearer).multipliedBy(2).compareTo(step) > 0) {
+      throw new DateTimeException("it occurs twice, and its record is far from both");
+    }
+    return nearer;
   }
 }

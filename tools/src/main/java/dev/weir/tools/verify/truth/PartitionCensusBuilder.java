@@ -88,7 +88,7 @@ public final class PartitionCensusBuilder {
     acks.accept(offset, key, value);
     reachedMs = Math.max(reachedMs, arrivedMs);
     if (span.contains(start) && seeksCopies()) {
-      copies.get().see(partition, offset, reachedMs, id -> parser.member(id, key, value, headers));
+      copies.get().see(partition, offset, reachedMs, its -> parser.idOf(its, key, value, headers));
     } else if (span.contains(start)) {
       parser.beginPane(start);
       List<Query> dropping = copies.map(all -> all.droppedBy(partition, offset)).orElse(List.of());

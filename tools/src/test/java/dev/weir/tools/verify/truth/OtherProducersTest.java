@@ -121,7 +121,7 @@ class OtherProducersTest {
     "2026-10-25T00:30:02Z, 2026-10-25T00:30:00Z",
     "2026-10-25T00:59:00Z, 2026-10-25T00:30:00Z",
     "2026-10-25T01:29:58Z, 2026-10-25T01:30:00Z",
-    "2026-10-25T03:00:00Z, 2026-10-25T01:30:00Z"
+    "2026-10-25T02:00:00Z, 2026-10-25T01:30:00Z"
   })
   void aLocalTimeThatOccursTwiceIsTheOneNearerToItsRecord(Instant stamp, String meant) {
     stampMs = stamp.toEpochMilli();
@@ -136,6 +136,20 @@ class OtherProducersTest {
         .isEqualTo(ms("2026-10-25T00:30:00Z"));
     useAvro("{'type':'long','logicalType':'local-timestamp-millis'}");
     assertThat(hex(IN_OSLO, "80e1a58eae68")).isEqualTo(ms(meant));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2026-10-24T23:59:59Z", "2026-10-25T02:00:01Z", "2028-01-01T00:00:00Z"})
+  void aLocalTimeThatOccursTwiceIsIllegalInARecordThatIsFarFromBoth(Instant stamp) {
+    stampMs = stamp.toEpochMilli();
+    header = "2026-10-25T02:30:00".getBytes(UTF_8);
+
+    assertThat(json(IN_OSLO, "{'v':'2026-10-25 02:30:00'}")).isEqualTo(INVALID);
+    assertThat(json(IN_OSLO, "{'v':'2026-10-25T02:30'}")).isEqualTo(INVALID);
+    assertThat(json(IN_OSLO + ", header: h", "{}")).isEqualTo(INVALID);
+    assertThat(json(IN_OSLO, "{'v':'2026-10-25 03:30:00'}")).isEqualTo(ms("2026-10-25T02:30:00Z"));
+    useAvro("{'type':'long','logicalType':'local-timestamp-millis'}");
+    assertThat(hex(IN_OSLO, "80e1a58eae68")).isEqualTo(INVALID);
   }
 
   @ParameterizedTest
