@@ -93,14 +93,16 @@ class HiddenEventsIT {
       producer.send(new ProducerRecord<>(rows, 0, firstMs + 1, "c", "{\"price\":7}")).get();
       long lastMs = await().until(() -> send(site, producer, null), ms -> ms > firstMs + 1);
 
-      ChildProcess patient = price(site, rows, lastMs);
+      ChildProcess patient = price(site, rows, lastMs, "--trust-table-timestamps");
       MistakesIT.assertExplained(
           price(site, rows, lastMs, "--within", "1s", "--present-rows"), "changes of table prices");
-      assertThat(Site.succeed(price(site, rows, firstMs))).contains("Z,1,1,1");
+      assertThat(Site.succeed(price(site, rows, firstMs, "--trust-table-timestamps")))
+          .contains("Z,1,1,1");
       await().atMost(Site.PATIENCE).until(() -> patient.output().contains("Waiting"));
       other.abortTransaction();
 
       assertThat(Site.succeed(patient)).contains("Z,7,7,7");
+      MistakesIT.assertExplained(price(site, rows, lastMs), "--trust-table-timestamps");
     }
   }
 
