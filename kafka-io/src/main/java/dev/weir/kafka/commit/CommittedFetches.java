@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
@@ -54,20 +55,30 @@ public final class CommittedFetches implements InvocationHandler {
 
   @Override
   public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
-    if (method.getName().equals("newClientRequest")
-        && arguments[1] instanceof FetchRequest.Builder fetch
-        && arguments[arguments.length - 1] instanceof RequestCompletionHandler consumer
+    // Not before it is sent: the consumer casts the callback of a request that it gives up unsent.
+    if (method.getName().equals("send")
+        && arguments[0] instanceof ClientRequest request
+        && request.requestBuilder() instanceof FetchRequest.Builder fetch
         && isOfCommitted(fetch)) {
-      var asked = sessions.computeIfAbsent((String) arguments[0], any -> new ConcurrentHashMap<>());
-      asked.putAll(fetch.fetchData());
-      RequestCompletionHandler checked = response -> check(asked, response, consumer);
-      arguments[arguments.length - 1] = checked;
+      arguments[0] = checked(request, fetch);
     }
     try {
       return method.invoke(network, arguments);
     } catch (InvocationTargetException e) {
       throw e.getCause();
     }
+  }
+
+  private ClientRequest checked(ClientRequest request, FetchRequest.Builder fetch) {
+    var asked = sessions.computeIfAbsent(request.destination(), any -> new ConcurrentHashMap<>());
+    asked.putAll(fetch.fetchData());
+    return network.newClientRequest(
+        request.destination(),
+        fetch,
+        request.createdTimeMs(),
+        request.expectResponse(),
+        request.requestTimeoutMs(),
+        response -> check(asked, response, request.callback()));
   }
 
   /** The searches' own fetches come this way too, and are not. */
