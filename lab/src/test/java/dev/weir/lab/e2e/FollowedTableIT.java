@@ -400,7 +400,19 @@ class FollowedTableIT {
       Function<Path, ChildProcess> query =
           file -> site.start("query", "--job", file, "--from", fromMs, "--to", toMs, sql);
 
-      assertThat(Site.succeed(query.apply(jobless))).contains("\"old\",1,", "\"new\",1,");
+      MistakesIT.assertExplained(query.apply(jobless), "--trust-table-timestamps");
+      ChildProcess trusting =
+          site.start(
+              "query",
+              "--trust-table-timestamps",
+              "--job",
+              jobless,
+              "--from",
+              fromMs,
+              "--to",
+              toMs,
+              sql);
+      assertThat(Site.succeed(trusting)).contains("\"old\",1,", "\"new\",1,");
       awaitCompaction(site, producer);
       assertThat(Site.succeed(query.apply(own))).contains("\"old\",1,", "\"new\",1,");
       Path wider =
@@ -465,7 +477,16 @@ class FollowedTableIT {
 
       assertThat(
               Site.succeed(
-                  site.start("query", "--job", own, "--from", fromMs, "--to", fromMs + 2000, sql)))
+                  site.start(
+                      "query",
+                      "--trust-table-timestamps",
+                      "--job",
+                      own,
+                      "--from",
+                      fromMs,
+                      "--to",
+                      fromMs + 2000,
+                      sql)))
           .contains("\"from 500\",\"x\",1,");
     }
   }
