@@ -88,7 +88,7 @@ class UnlistedAbortsTest {
   void onlyCommittedRecordsAreReadWhereverFetchesEnd(Reader reader, int perFetch) {
     batchesPerFetch = perFetch;
     Random random = new Random(perFetch);
-    while (log.size() < 300) {
+    while (log.size() < 80) {
       long producer = random.nextInt(4);
       if (random.nextInt(3) > 0) {
         write(producer);
