@@ -2,8 +2,10 @@ package dev.weir.kafka.produce;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.record.internal.DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Field;
 import dev.weir.core.merge.Result;
@@ -35,6 +37,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,11 +116,26 @@ class ResultBatchesTest {
         .allMatch(batch -> batch.bytes() < 1 << 20);
   }
 
-  @Test
-  void theResultsOfManyQueriesShareNoZstdBatchThatLibrdkafkaCouldNotUnpack() {
+  @ParameterizedTest
+  @CsvSource({"1", "5000000"})
+  void aZstdFrameStatesItsSize(int bytes) {
+    var compressor = new BatchCompressor(Compression.zstd().build(), 0);
+    byte[] records = "row ".repeat(bytes).getBytes(UTF_8);
+    compressor.add(records, bytes);
+
+    byte[] frame = Utils.toArray(compressor.finish().position(RECORD_BATCH_OVERHEAD));
+
+    assertThat(Zstd.getFrameContentSize(frame)).isEqualTo(bytes);
+    assertThat(Zstd.decompress(frame, bytes)).isEqualTo(Arrays.copyOf(records, bytes));
+  }
+
+  /** Whatever Weir's codec, since a broker may compress a batch again with zstd. */
+  @ParameterizedTest
+  @CsvSource({"zstd", "lz4", "snappy"})
+  void theResultsOfManyQueriesShareNoZstdBatchThatLibrdkafkaCouldNotUnpack(String codec) {
     List<ResultPart> parts = Collections.nCopies(4, part(block(30_000, 4, Bound::exact)));
 
-    List<FetchedBatch> batches = send(parts, new ResultLayout(true, "zstd"), ROOMY);
+    List<FetchedBatch> batches = send(parts, new ResultLayout(true, codec), ROOMY);
 
     long rows = 0;
     for (FetchedBatch batch : batches) {

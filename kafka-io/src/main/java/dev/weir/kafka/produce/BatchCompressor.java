@@ -33,9 +33,15 @@ final class BatchCompressor {
 
   /**
    * librdkafka triples its buffer for a zstd batch until that fits, and gives up at 100 MB. So it
-   * is only sure to unpack a third of that.
+   * is only sure to unpack a third of that. A broker may turn a batch of any codec into zstd.
    */
-  private static final int MOST_ZSTD_RECORD_BYTES = 32_000_000;
+  private static final int MOST_RECORD_BYTES = 32_000_000;
+
+  /** A streamed zstd frame begins with its magic number, a byte of flags, and its window's size. */
+  private static final int ZSTD_HEADER_BYTES = 6;
+
+  private static final int ZSTD_FLAGS_AT = 4;
+  private static final int ZSTD_HAS_SIZE_IN_FOUR_BYTES = 0x80;
 
   /** Of records that a codec other than LZ4 has been given, and has not yet packed. */
   private static final int MOST_HELD_BACK_BYTES = 198_000;
@@ -50,28 +56,30 @@ final class BatchCompressor {
 
   private byte[] block = new byte[0];
   private int largestBlockBytes;
-  private long streamedBytes;
+  private long recordBytes;
 
   BatchCompressor(Compression compression, int expectedBytes) {
     packed = new ByteBufferOutputStream(RECORD_BATCH_OVERHEAD + FRAME_HEADER_BYTES + expectedBytes);
     boolean isLz4 = compression.type() == CompressionType.LZ4;
     isZstd = compression.type() == CompressionType.ZSTD;
-    packed.position(RECORD_BATCH_OVERHEAD + (isLz4 ? FRAME_HEADER_BYTES : 0));
+    packed.position(
+        RECORD_BATCH_OVERHEAD + (isLz4 ? FRAME_HEADER_BYTES : isZstd ? Integer.BYTES : 0));
     stream = isLz4 ? null : compression.wrapForOutput(packed, RecordBatch.MAGIC_VALUE_V2);
   }
 
   /** The most that the finished batch could take, with so many more bytes of records. */
   long mostBytesWith(int moreBytes) {
-    long unpacked = moreBytes + Math.min(streamedBytes, MOST_HELD_BACK_BYTES);
+    long unpacked = moreBytes + (stream == null ? 0 : Math.min(recordBytes, MOST_HELD_BACK_BYTES));
     return packed.position() + unpacked + unpacked / 64 + MOST_FRAMING_BYTES;
   }
 
   /** Whether stock consumers could still unpack it with so many more bytes of records. */
   boolean canBeUnpackedWith(int moreBytes) {
-    return !isZstd || streamedBytes + moreBytes <= MOST_ZSTD_RECORD_BYTES;
+    return recordBytes + moreBytes <= MOST_RECORD_BYTES;
   }
 
   void add(byte[] records, int length) {
+    recordBytes += length;
     if (stream == null) {
       for (int from = 0; from < length; from += MOST_LZ4_BLOCK_BYTES) {
         addBlock(records, from, Math.min(MOST_LZ4_BLOCK_BYTES, length - from));
@@ -80,7 +88,6 @@ final class BatchCompressor {
     }
     try {
       stream.write(records, 0, length);
-      streamedBytes += length;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -102,6 +109,7 @@ final class BatchCompressor {
 
   /** Only for LZ4. */
   void add(RowText rows) {
+    recordBytes += rows.blockBytes();
     roomForBlock(rows.size(), Math.max(rows.size(), rows.blockBytes()))
         .putInt(Integer.reverseBytes(rows.size()))
         .put(rows.buffer(), 0, rows.size());
@@ -125,7 +133,25 @@ final class BatchCompressor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return packed.buffer().flip();
+    ByteBuffer batch = packed.buffer().flip();
+    return isZstd ? withZstdSize(batch) : batch;
+  }
+
+  /**
+   * Moves the frame's header into the room that was left before it, and adds the records' size,
+   * which a stream cannot know at its start. kafka-python unpacks 1 MiB at most without it.
+   */
+  private ByteBuffer withZstdSize(ByteBuffer batch) {
+    byte[] header = new byte[ZSTD_HEADER_BYTES];
+    batch.get(RECORD_BATCH_OVERHEAD + Integer.BYTES, header);
+    header[ZSTD_FLAGS_AT] |= (byte) ZSTD_HAS_SIZE_IN_FOUR_BYTES;
+    batch
+        .duplicate()
+        .order(LITTLE_ENDIAN)
+        .position(RECORD_BATCH_OVERHEAD)
+        .put(header)
+        .putInt(Math.toIntExact(recordBytes));
+    return batch;
   }
 
   /** Each reader makes room for the size of block that the frame names, so it names the least. */
