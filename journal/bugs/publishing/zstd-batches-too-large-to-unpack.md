@@ -15,3 +15,13 @@ Other codecs are as they were.
 **A wrong guess.** One large query was tried first, with 72,000 to 112,000 rows, long names or nine measures. All could be read, since a run has at most twelve blocks.
 
 **Test.** `ResultBatchesTest.theResultsOfManyQueriesShareNoZstdBatchThatLibrdkafkaCouldNotUnpack` had a batch of 45 MB without the fix.
+
+## With a broker that compresses (OTHERS-7)
+
+An independent test set `compression.type=zstd` on the brokers. Four queries of 45,000 rows then shared one LZ4 batch of 114 MB unpacked, which the broker made into zstd, and librdkafka read none of its rows.
+
+The limit of 32 MB now holds for every codec. Setting `compression.type=producer` on the results topic would not have covered a topic that an administrator makes. The cost is one more round trip for each 32 MB of a shard's JSON, which is some 80,000 rows of the pacing query.
+
+Weir's own zstd frames now also state their size, since kafka-python 2.0.2 unpacks at most 1 MiB of one that does not. A frame that a broker makes still lacks it.
+
+**Tests.** The test above runs with three codecs, and `aZstdFrameStatesItsSize`.
