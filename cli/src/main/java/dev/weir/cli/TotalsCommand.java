@@ -66,6 +66,7 @@ final class TotalsCommand {
           Tally::missing,
           "have no result, so totals over them stay open. If nodes owe them, save while those run");
       warn(saved.tallies(), Tally::inexact, "are not exact, and cannot be recounted after a move");
+      saved.warnings().forEach(warning -> System.err.println("weir: " + warning));
       return 0;
     }
 
@@ -99,7 +100,9 @@ final class TotalsCommand {
       try {
         var copy = new TotalsFolder(folder);
         TotalsFolder.Contents contents = copy.read();
-        boolean isNew = new TotalsCopier(kafkaOptions.connect(), copy).load(contents);
+        boolean isNew =
+            new TotalsCopier(kafkaOptions.connect(), copy)
+                .load(contents, warning -> System.err.println("weir: " + warning));
         System.out.printf(
             isNew
                 ? "Loaded %s. Start its nodes. The time from then until they start will be in doubt.%n"
