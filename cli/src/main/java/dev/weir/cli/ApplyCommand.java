@@ -137,15 +137,15 @@ final class ApplyCommand implements Callable<Integer> {
       return;
     }
     JobTrial trial = new JobTrial(next, sample);
-    if (trial.faults().isEmpty()) {
-      return;
-    }
-    System.err.println(trial.report());
-    trial.faults().forEach(System.err::println);
+
     List<String> worse =
         running.topics().contains(topic)
             ? trial.queriesWorseThanIn(new JobTrial(running, sample))
             : List.of();
+    if (!trial.faults().isEmpty() || !worse.isEmpty()) {
+      System.err.println(trial.report());
+      trial.faults().forEach(System.err::println);
+    }
     if (!worse.isEmpty()) {
       throw new SetupException(
           "Nothing was changed, since %s would leave out events that the running job uses. Mend the file, or add --force."

@@ -5,6 +5,7 @@ import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.LateCounter;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.sample.UnusedByGroup.Counts;
 import dev.weir.engine.result.UnusedGroupsRecord;
@@ -17,6 +18,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * All that comes after a range in event time is counted, or charged to its total. The range is
@@ -320,5 +324,58 @@ class LateEventAccountTest {
     served.add(count(30).commit(), window(29).commit());
 
     assertThat(countedToPane()).as("the range's close").isEqualTo(25);
+  }
+
+  private static UnaryOperator<String> reading(String settings) {
+    return file -> Log.inEventTime(file) + "\n" + settings;
+  }
+
+  private void publishAcross(String before, String after, UnaryOperator<Log.Draft> twelfth) {
+    log.changeWithCounters(store, 1, reading(before));
+    for (int nth = 1; nth < 10; nth++) {
+      served.add(count(nth).commit(), window(nth).commit());
+    }
+    log.changeWithCounters(store, 10, reading(after));
+    for (int nth = 10; nth < 15; nth++) {
+      for (LateCounter counter : store.versions().job(3).orElseThrow().lateCounters()) {
+        Log.Draft count = count(nth).with("query", counter.query().name());
+        served.add((nth == 12 ? twelfth.apply(count) : count).commit());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "each: events[]\nmax_items: 9",
+        """
+        format: protobuf
+        schema: 'syntax = "proto3"; message E { int64 made = 1; string campaign_id = 2; string region = 3;
+          string type = 4; int64 cost_micros = 5; string device = 6; string publisher = 7; }'"""
+      })
+  void aVersionThatWouldNotNoticeTheOldRecordsVouchesForNone(String settings) throws Exception {
+    publishAcross("", settings, UnaryOperator.identity());
+
+    assertThat(highs()).containsExactly("null", "null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0, 1000", "5, 900, 10000", "20, 900, 1000"})
+  void aRecordThatOnlyALowerLimitRefusesMayBeLate(int most, int invalid, String high)
+      throws Exception {
+    String lines = "each: line\nmax_items: ";
+    publishAcross(lines + 10, lines + most, count -> count.with("events_invalid", invalid));
+
+    assertThat(highs().get(0)).isEqualTo(high);
+  }
+
+  @Test
+  void lateEventsAreWorthWhatTheirOwnVersionAllowed() throws Exception {
+    String lines = "each: line\nmax_items: ";
+    publishAcross(lines + 10, lines + 5, count -> withLate(count, 900));
+    String range = "from=%d&to=%d".formatted(START + 3 * WINDOW, START + 4 * WINDOW);
+
+    assertThat(served.get(Served.PACING + "totals?job_version=3&" + range).json().get("rows"))
+        .isEqualTo(served.get(Served.PACING + "totals?job_version=2&" + range).json().get("rows"));
   }
 }

@@ -125,4 +125,25 @@ class UniqueSettingsTest {
         .isInstanceOf(SetupException.class)
         .hasMessageContainingAll("queries.billing.unique", advice);
   }
+
+  @Test
+  void theQueryThatStandsInForThoseOfLowPriorityNeedsNoId() {
+    Job job =
+        JobFile.parse(
+                """
+            sources:
+              wins: {topic: w, fields: {win_id: {type: text}}}
+              clicks: {topic: c, fields: {click_id: {type: text}}}
+            queries:
+              wins:
+                sql: SELECT COUNT(*) FROM wins GROUP BY TUMBLE(INTERVAL '5' SECOND)
+                unique: {field: win_id, within: 1m}
+              clicks:
+                sql: SELECT COUNT(*) FROM clicks GROUP BY TUMBLE(INTERVAL '5' SECOND)
+                priority: low
+            """)
+            .live();
+
+    assertThat(QueryMeaning.of(job, job.queries().get(0)).groups()).doesNotContain("unique");
+  }
 }

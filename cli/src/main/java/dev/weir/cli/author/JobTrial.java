@@ -54,7 +54,9 @@ public final class JobTrial {
   private final JobTrial ofOwnFields;
 
   private final List<FieldTrial> fields;
-  private final Map<String, Integer> leftOutByQuery = new HashMap<>();
+
+  /** By query, how many of each record's events it does not leave out. */
+  private final Map<String, int[]> usedByQuery = new HashMap<>();
 
   /** By query, how many events each group has had. */
   private final Map<String, Map<List<String>, Integer>> eventsByGroup = new HashMap<>();
@@ -89,9 +91,12 @@ public final class JobTrial {
           .flatMap(field -> UnreadItems.listsOf(field).stream())
           .forEach(lists -> unreadByLists.put(lists, new UnreadItems(encoding, lists)));
     }
-    for (TopicSample.Entry entry : sample.entries()) {
+    queries.forEach(query -> usedByQuery.put(query.name(), new int[sample.entries().size()]));
+    for (int at = 0; at < sample.entries().size(); at++) {
+      int record = at;
+      TopicSample.Entry entry = sample.entries().get(record);
       CutItem.allOf(decoder.splitter(), entry, entry.value(), 0, entry.value().length)
-          .forEach(event -> add(event, decoder));
+          .forEach(event -> add(record, event, decoder));
     }
   }
 
@@ -116,7 +121,7 @@ public final class JobTrial {
     return entry.decode(decoder, job.windowOf(arrivalMs(entry)), into);
   }
 
-  private void add(CutItem entry, Decoder decoder) {
+  private void add(int record, CutItem entry, Decoder decoder) {
     events++;
     unreadByLists.values().forEach(lists -> lists.add(entry));
     Event event = new Event(fields.size());
@@ -145,7 +150,7 @@ public final class JobTrial {
             .computeIfAbsent(query.name(), any -> new HashMap<>())
             .merge(group, 1, Integer::sum);
       }
-      leftOutByQuery.merge(query.name(), isValid && lateSlot.isEmpty() ? 0 : 1, Integer::sum);
+      usedByQuery.get(query.name())[record] += isValid && lateSlot.isEmpty() ? 1 : 0;
     }
     lateSlots.stream()
         .flatMap(
@@ -253,16 +258,21 @@ public final class JobTrial {
         .toList();
   }
 
-  /** The queries that leave out many more of the same events than they do in another version. */
+  /**
+   * The queries that leave out many of the events which they use in another version. It compares
+   * record by record, since the versions may find different events in one.
+   */
   public List<String> queriesWorseThanIn(JobTrial other) {
     return queries.stream()
-        .filter(
-            query ->
-                isTooMany(
-                    leftOut(query)
-                        - other.leftOutByQuery.getOrDefault(query.name(), leftOut(query))))
         .map(Query::name)
+        .filter(other.usedByQuery::containsKey)
+        .filter(
+            query -> other.isTooMany(lost(other.usedByQuery.get(query), usedByQuery.get(query))))
         .toList();
+  }
+
+  private static int lost(int[] before, int[] after) {
+    return IntStream.range(0, before.length).map(at -> Math.max(0, before[at] - after[at])).sum();
   }
 
   /**
@@ -277,7 +287,7 @@ public final class JobTrial {
   }
 
   private int leftOut(Query query) {
-    return leftOutByQuery.getOrDefault(query.name(), 0);
+    return events - IntStream.of(usedByQuery.get(query.name())).sum();
   }
 
   private String leavesOut(Query query) {

@@ -126,4 +126,22 @@ class JobTrialTest {
             .toList();
     return new JobTrial(JobFile.parse(job), new TopicSample("t", entries, NOW_MS));
   }
+
+  @ParameterizedTest
+  @CsvSource({"bid, 9, true", "bids, 2, true", "bids, 3, false"})
+  void soIsOneThatFindsFewerEventsInTheSameRecords(String list, int most, boolean isWorse) {
+    String job =
+        """
+        topic: t
+        each: %1$s[]
+        max_items: %2$d
+        fields: {cost: {type: integer, min: 0, path: "%1$s[].cost"}}
+        queries: {q: {sql: "SELECT SUM(cost) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)"}}
+        """;
+    String record = "{'bids':[{'cost':1},{'cost':1},{'cost':1}]}";
+    JobTrial running = trial(job.formatted("bids", 9), record, 5);
+
+    assertThat(trial(job.formatted(list, most), record, 5).queriesWorseThanIn(running))
+        .hasSize(isWorse ? 1 : 0);
+  }
 }

@@ -4,6 +4,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.job.LateCounter;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.merge.SubsetCounts;
@@ -29,6 +30,7 @@ import java.util.Set;
  * @param lateTimes holds the late events' own times
  * @param bySource these counts for each subset of the sources on which a column rests
  * @param lateByGroup whose the late and wild events were
+ * @param limits the loosest of the versions whose panes it draws on
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(
@@ -44,6 +46,7 @@ public record ComposedWindow(
     Map<String, SubsetCounts> bySource,
     UnusedByGroup lateByGroup,
     InvalidNearby invalidNearby,
+    RecordLimits limits,
     Optional<UnrecountableReason> obstacle) {
 
   public Result.Answer answer() {
@@ -116,6 +119,7 @@ public record ComposedWindow(
         bySource,
         lateByGroup,
         invalidNearby,
+        limits,
         obstacle);
   }
 

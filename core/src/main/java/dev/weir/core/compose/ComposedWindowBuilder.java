@@ -12,6 +12,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.SubsetCounts;
 import dev.weir.core.signed.SignedSumAnswer;
@@ -66,7 +67,8 @@ final class ComposedWindowBuilder {
       PaneInputCounts during,
       PaneInputCounts sinceLast,
       InvalidNearby nearby) {
-    MissingEvents missing = MissingEvents.of(columns, drawnOn);
+    RecordLimits limits = columns.limitsOfWindow(endMs);
+    MissingEvents missing = MissingEvents.of(columns, drawnOn, limits);
     List<Bound> unseen = mostOfAny(totals.others(), missing);
     SignedSumAnswer whole = SignedSumAnswer.of(columns.job, unlistedOf(totals, unseen, drawnOn));
     List<HavingAndTopNSelector.Candidate> candidates = candidates(totals.groups(), missing);
@@ -107,6 +109,7 @@ final class ComposedWindowBuilder {
         bySource(during, sinceLast),
         sinceLast.lateByGroup,
         nearby,
+        limits,
         drawnOn.obstacle);
   }
 

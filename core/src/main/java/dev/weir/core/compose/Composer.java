@@ -112,7 +112,7 @@ public final class Composer {
             .toList();
     lateCounts = LateEventCount.allOf(next.compiled());
     for (CompiledJob.Output output : composed) {
-      PaneColumns columns = new PaneColumns(next.compiled(), output, lanes);
+      PaneColumns columns = new PaneColumns(versions, next, output, lanes);
 
       String name = output.query().name();
       long closedToMs = new Handover(versions, next, name).lastEndMs();

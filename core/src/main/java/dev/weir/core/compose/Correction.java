@@ -80,7 +80,7 @@ public final class Correction {
       CompiledJob compiled = version.compiled();
       compiled.outputs().stream()
           .filter(output -> output.query().composition().isPresent())
-          .map(output -> new PaneColumns(compiled, output))
+          .map(output -> new PaneColumns(versions, version, output, Lanes.ONE))
           .forEach(
               columns ->
                   of(versions, version, columns, shards, scope, closing, mostBytes)
@@ -134,7 +134,7 @@ public final class Correction {
     return of(
         versions,
         version,
-        new PaneColumns(compiled, output),
+        new PaneColumns(versions, version, output, Lanes.ONE),
         shards,
         none,
         mostBytes,

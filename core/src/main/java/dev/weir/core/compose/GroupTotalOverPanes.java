@@ -277,7 +277,8 @@ final class GroupTotalOverPanes {
       bounds[measure] =
           Double.isNaN(sum.estimate()) && !sum.isExact() ? new Bound(0, 0, sum.high()) : sum;
       if (eventsMissing > 0) {
-        bounds[measure] = withRoomFor(eventsMissing * columns.cap(measure), bounds[measure]);
+        bounds[measure] =
+            withRoomFor(eventsMissing * missing.cap().applyAsDouble(measure), bounds[measure]);
       }
     }
     for (int i = 0; i < columns.ratios.size(); i++) {

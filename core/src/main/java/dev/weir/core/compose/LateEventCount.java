@@ -82,17 +82,18 @@ record LateEventCount(PaneColumns columns, LateCounter counter) {
     }
     var result =
         new Result(
-            paneMs,
-            0,
-            counts.events,
-            counts.decoded,
-            counts.unopened,
-            Double.isFinite(counts.missing)
-                ? OptionalLong.of((long) counts.missing)
-                : OptionalLong.empty(),
-            counts.unread,
-            0,
-            List.of(new Result.Answer(stated, List.of(), unlisted, counts.reasons)));
+                paneMs,
+                0,
+                counts.events,
+                counts.decoded,
+                counts.unopened,
+                Double.isFinite(counts.missing)
+                    ? OptionalLong.of((long) counts.missing)
+                    : OptionalLong.empty(),
+                counts.unread,
+                0,
+                List.of(new Result.Answer(stated, List.of(), unlisted, counts.reasons)))
+            .withInvalid(counts.invalid);
     long closedToMs = paneMs - counter.latenessMs();
     return new ComposedWindow(
         columns.composition,
@@ -107,6 +108,7 @@ record LateEventCount(PaneColumns columns, LateCounter counter) {
         Map.of(),
         counts.lateByGroup,
         InvalidNearby.NONE,
+        columns.limits,
         counts.obstacle.filter(why -> why != UnrecountableReason.AFTER_STRAGGLERS));
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,16 +51,26 @@ final class PaneColumns {
   /** Those that may work on its tables' rows at once. */
   final Lanes lanes;
 
+  /** The limits of its own version. */
+  final RecordLimits limits;
+
+  private final JobVersions versions;
+  private final long firstMs;
+
   PaneColumns(CompiledJob compiled, CompiledJob.Output output) {
-    this(compiled, output, Lanes.ONE);
+    this(JobVersions.of(compiled, 0), JobVersions.of(compiled, 0).at(0), output, Lanes.ONE);
   }
 
-  PaneColumns(CompiledJob compiled, CompiledJob.Output output, Lanes lanes) {
+  PaneColumns(
+      JobVersions versions, JobVersions.Version own, CompiledJob.Output output, Lanes lanes) {
+    this.versions = versions;
     this.lanes = lanes;
-    this.compiled = compiled;
+    firstMs = own.firstMs();
+    compiled = own.compiled();
     job = compiled.job();
     query = output.query();
     composition = query.composition().orElseThrow();
+    limits = RecordLimits.of(job, query);
     sources = new RowSources(job, query);
     breakdown = output.breakdown();
     spansShards = compiled.spansShards(query);
@@ -110,8 +121,16 @@ final class PaneColumns {
     return job.isFedByEverySource(query, query.measures().get(measure).numerator());
   }
 
-  double cap(int measure) {
-    return job.mostPerEvent(query.measures().get(measure).numerator());
+  /** A window may hold panes of earlier versions, whose records were held to their limits. */
+  RecordLimits limitsOfWindow(long endMs) {
+    long fromMs = Math.max(composition.openMs(endMs), versions.at(0).firstMs());
+    return versions.between(fromMs, firstMs).stream()
+        .map(earlier -> RecordLimits.under(earlier.compiled().job(), job, query))
+        .reduce(limits, RecordLimits::or);
+  }
+
+  private double cap(int measure) {
+    return limits.mostPerRecord(query.measures().get(measure).numerator());
   }
 
   /**

@@ -59,6 +59,9 @@ final class PaneInputCounts {
   /** How far either may be from the truth, but for missing events. At its most, it is unknown. */
   private int lateError;
 
+  /** The most events that one missing record may hold. */
+  private final int mostItems;
+
   /** By the name of each of the query's {@link SourceSubset}s. */
   final Map<String, SubsetCounts> bySource = new TreeMap<>();
 
@@ -80,6 +83,7 @@ final class PaneInputCounts {
 
   PaneInputCounts(PaneColumns columns) {
     unlisted = new double[columns.measures()];
+    mostItems = columns.limits.mostItems();
   }
 
   /** From every shard's result for one pane. Only the invalid events add up over shards. */
@@ -141,8 +145,10 @@ final class PaneInputCounts {
 
   /** How far the counts of late and wild events may be from the truth about those in the log. */
   long lateError() {
-    double error = lateError == MOST_ERROR ? Double.POSITIVE_INFINITY : lateError + missing;
-    return (long) Math.ceil(Math.min(error, Math.max((double) events, Math.max(late, wild))));
+    double error =
+        lateError == MOST_ERROR ? Double.POSITIVE_INFINITY : lateError + missing * mostItems;
+    return (long)
+        Math.ceil(Math.min(error, Math.max((double) events * mostItems, Math.max(late, wild))));
   }
 
   /** Notes that an unknown number of events is missing. */

@@ -278,7 +278,7 @@ public record Job(
             like.target(),
             like.confidence(),
             like.deadlineMs())
-        .deferred(like.unique());
+        .deferred(Optional.empty());
   }
 
   /** The job with some of its queries and nothing else to answer, on one shard. */

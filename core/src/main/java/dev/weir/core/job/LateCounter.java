@@ -26,6 +26,17 @@ public record LateCounter(Query query, long latenessMs, boolean namesGroups, Set
     return query.startsWith(PREFIX);
   }
 
+  /** Whether a field that it reads in its own version allowed more values in an earlier one. */
+  public boolean narrowsAField(Job own, Job earlier) {
+    return new Validity(own.asRun())
+        .membersReadBy(query).stream()
+            .anyMatch(
+                field ->
+                    earlier.members().stream()
+                        .filter(was -> was.name().equals(field.name()))
+                        .anyMatch(was -> field.min() > was.min() || field.max() < was.max()));
+  }
+
   /** Whether a query has totals that late events can make short. */
   public static boolean isNeededBy(Job job, Query query) {
     return query.isInEventTime()

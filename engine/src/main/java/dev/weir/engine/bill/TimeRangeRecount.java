@@ -403,7 +403,8 @@ public final class TimeRangeRecount {
   }
 
   private ExactTotals newTotals() {
-    return new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
+    return new ExactTotals(
+        new CompiledJob(readingJob), query, Decoders.of(readingJob, job), classifier);
   }
 
   private ExactTotals read(Run run, PublishedOffsetRanges known, InputSource source) {

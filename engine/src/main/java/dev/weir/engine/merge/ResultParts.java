@@ -9,6 +9,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
@@ -64,6 +65,7 @@ public final class ResultParts {
         result.windowMs() + job.windowLengthMs(),
         result.countsOf(SourceSubset.allOf(job, query), query),
         UnusedByGroup.NONE,
+        RecordLimits.of(job, query),
         late);
   }
 
@@ -76,6 +78,7 @@ public final class ResultParts {
         window.endMs(),
         window.bySource(),
         window.lateByGroup(),
+        window.limits(),
         late);
   }
 
@@ -87,6 +90,7 @@ public final class ResultParts {
       long endMs,
       Map<String, SubsetCounts> bySource,
       UnusedByGroup lateByGroup,
+      RecordLimits limits,
       boolean late) {
     unusedByGroup = result.invalidIn(query).byGroup().plus(lateByGroup);
     groupFields = job.groupFields(query);
@@ -101,7 +105,9 @@ public final class ResultParts {
     boolean lacksIds = query.unique().isPresent() && this.result.eventsMissing().isEmpty();
     edges = isMisread || lacksIds ? WindowEdges.UNKNOWN : this.result.edges();
     Result.Reason cause = lacksIds ? Result.Reason.MISSING_INPUT : Result.Reason.UNCERTAIN_CUT;
-    doubted = new UncertainCutAnswer(job, ofJob, edges, isMisread ? Result.Reason.MISREAD : cause);
+    doubted =
+        new UncertainCutAnswer(
+            job, ofJob, limits, edges, isMisread ? Result.Reason.MISREAD : cause);
     isSelective = ofJob.isSelective();
     heading =
         new ResultBlock.Heading(
@@ -251,6 +257,7 @@ public final class ResultParts {
             window.endMs(),
             Map.of(),
             UnusedByGroup.NONE,
+            window.limits(),
             false);
     return new ResultPart(
         Optional.empty(), writer.promisingNothing(least, 1, window.unrecountable().get()));

@@ -6,6 +6,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Result.Reason;
@@ -28,11 +29,12 @@ final class UncertainCutAnswer {
   /** Rows share their sets of reasons. */
   private final Map<Set<Reason>, Set<Reason>> shared = new HashMap<>();
 
-  UncertainCutAnswer(Job job, Query query, WindowEdges edges, Reason cause) {
+  UncertainCutAnswer(Job job, Query query, RecordLimits limits, WindowEdges edges, Reason cause) {
     this.cause = cause;
     columns = query.columns();
     target = query.stated().target();
-    allowance = new EdgeAllowance(job, columns.stream().map(ResultColumn::measure).toList(), edges);
+    allowance =
+        new EdgeAllowance(job, limits, columns.stream().map(ResultColumn::measure).toList(), edges);
   }
 
   Result.Row widen(Result.Row row) {

@@ -191,7 +191,7 @@ final class LeadInRecount {
     }
     Supplier<RangeScan> scans = () -> RangeScan.ofAllPartitions(known, firstMs, endMs, lengthMs);
     invalidEvents = 0;
-    Optional<UnrecountableReason> found = read(scans.get(), compiled, this::keep);
+    Optional<UnrecountableReason> found = read(scans.get(), compiled, own, this::keep);
     if (notesStragglers && found.isEmpty() && !version.byArrival()) {
       starts.forEach(
           (paneMs, offsets) -> stragglers.put(paneMs, known.stragglers(paneMs, offsets).before()));
@@ -204,10 +204,10 @@ final class LeadInRecount {
   /** Reads them again under the version that held then, which must find the same events invalid. */
   private Optional<UnrecountableReason> requireAgreement(RangeScan scan, Job own) {
     Optional<UnrecountableReason> unread =
-        job.queries().size() > 1 ? findInvalid(scan, job) : Optional.empty();
+        job.queries().size() > 1 ? findInvalid(scan, job, own) : Optional.empty();
     long found = invalidEvents;
     return unread
-        .or(() -> findInvalid(scan, own))
+        .or(() -> findInvalid(scan, own, own))
         .or(
             () ->
                 Optional.of(UnrecountableReason.NO_DECISION).filter(why -> invalidEvents != found));
@@ -216,16 +216,16 @@ final class LeadInRecount {
   /**
    * Notes the events that are invalid for the query in one version, whatever they are to others.
    */
-  private Optional<UnrecountableReason> findInvalid(RangeScan scan, Job version) {
+  private Optional<UnrecountableReason> findInvalid(RangeScan scan, Job version, Job held) {
     invalidEvents = 0;
     var alone = RecountResultBuilder.compiled(version, List.of(version.query(query.name())));
-    return read(scan, alone, (paneMs, unused) -> {});
+    return read(scan, alone, held, (paneMs, unused) -> {});
   }
 
   private Optional<UnrecountableReason> read(
-      RangeScan scan, CompiledJob under, BiConsumer<Long, List<Partial>> sink) {
+      RangeScan scan, CompiledJob under, Job held, BiConsumer<Long, List<Partial>> sink) {
     JobManifest first = history.first();
-    Decoder decoder = Decoders.of(under.job(), timeMs -> handover.settled(arrivalMs, timeMs));
+    Decoder decoder = Decoders.of(under.job(), held, timeMs -> handover.settled(arrivalMs, timeMs));
     var scanning =
         new BatchScanner.Setup(under, decoder, first.seed(), job.shards(), this::noteInvalid);
     try (var input = new RangeScanner(context.source(), job, PATIENCE_MS)) {

@@ -179,7 +179,7 @@ public final class RandomlyChangedJob {
 
   private Result result(Job job, long paneMs, BiPredicate<Long, Long> isSettled) {
     AtomicLong arrivalMs = new AtomicLong();
-    var decoder = Decoders.of(job, timeMs -> isSettled.test(arrivalMs.get(), timeMs));
+    var decoder = Decoders.of(job, job, timeMs -> isSettled.test(arrivalMs.get(), timeMs));
     CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
     var setup = new BatchScanner.Setup(compiled, decoder, 1, 1, (p, o, why) -> {});
     BatchScanner scanner = new BatchScanner(setup);

@@ -6,6 +6,7 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.Validity;
 import dev.weir.gateway.store.ExactSums.Stretch;
 import dev.weir.gateway.totals.UnusedEvents;
+import dev.weir.query.decode.ReadingChange;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,8 +20,9 @@ import java.util.Set;
  * hold one, so each is either counted or charged to the range.
  *
  * <p>Each later version of the job needs a <i>witness</i> that counted what came while it held.
- * That is its {@link LateCounter} for the query, or failing that the query itself. A version with
- * no witness, a lost result, a count that lacks stragglers, and missing input of unknown size each
+ * That is its {@link LateCounter} for the query, or failing that the query itself. Neither is one
+ * if it reads the input {@linkplain ReadingChange#DIFFERENT differently}. A version with no
+ * witness, a lost result, a count that lacks stragglers, and missing input of unknown size each
  * leave the range with no upper bound. Times here are by the log's clock, and positions are those
  * of a witness's windows. Guarded by the {@link ResultStore}.
  */
@@ -53,6 +55,14 @@ final class LateEventAccount {
               .fieldsReadBy(history.query())
               .flatMap(field -> field.computation().stream())
               .anyMatch(each -> each.formula().findsFollowedRow());
+    }
+
+    /** Whether its fields may make an event invalid that an earlier version would have taken. */
+    boolean isStricterThan(QueryResultHistory earlier) {
+      return counter
+          .map(its -> its.narrowsAField(history.job(), earlier.job()))
+          .orElseGet(
+              () -> LeadIn.mayDisagree(earlier.job(), history.job(), earlier.query().name()));
     }
 
     Optional<Long> newestEndMs() {
@@ -90,7 +100,7 @@ final class LateEventAccount {
   /** The last version so far that has no witness, and is accepted. */
   private int acceptedVersion = -1;
 
-  /** Those that are the query itself, and may call an event invalid that the range would take. */
+  /** Those that may call an event invalid that the range would take. */
   private final Set<QueryResultHistory> stricter = new HashSet<>();
 
   /** The parts of the range must be in order, and there must be one. */
@@ -153,17 +163,18 @@ final class LateEventAccount {
           catalog.job(version).lateCounters().stream()
               .filter(each -> each.serves().contains(served))
               .findAny();
+      ReadingChange reading = own.readingUnder(version, catalog.job(version));
       Optional<Witness> found =
           counter
               .map(its -> catalog.history(its.query()))
               .or(() -> lineage.inVersion(version))
+              .filter(any -> reading != ReadingChange.DIFFERENT)
               .map(history -> new Witness(history, counter));
       found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
       if (found.isEmpty()) {
         noteUnwitnessed(version, catalog.firstWindowMs(version));
-      } else if (counter.isEmpty()
-          && own.jobVersion() < version
-          && LeadIn.mayDisagree(own.job(), catalog.job(version), own.query().name())) {
+      } else if (reading == ReadingChange.STRICTER
+          || (own.jobVersion() < version && found.get().isStricterThan(own))) {
         stricter.add(found.get().history);
       }
     }

@@ -4,6 +4,7 @@ import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.LateCounter;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.gateway.row.ResultLocation;
@@ -195,6 +196,7 @@ final class QueryAcrossVersions {
    */
   boolean windowsSuffice(QueryResultHistory as, long fromMs, long toMs) {
     return isUniform(as, fromMs, toMs)
+        && limits(as, fromMs, toMs).equals(as.rules().limits())
         && parts(fromMs, toMs).stream()
             .allMatch(
                 part ->
@@ -317,11 +319,30 @@ final class QueryAcrossVersions {
     return versions.stream().filter(each -> each.jobVersion() == number).findAny();
   }
 
+  /** The loosest limits of the versions that read a range's input, in the fields of one. */
+  private RecordLimits limits(QueryResultHistory as, long fromMs, long toMs) {
+    return versions.stream()
+        .filter(each -> each.firstPositionMs() < toMs && fromMs < feedsUntilMs(each))
+        .map(each -> each.limitsAs(as))
+        .reduce(RecordLimits::or)
+        .orElse(as.rules().limits());
+  }
+
+  /** A version's panes are also in the first windows of the next. */
+  private long feedsUntilMs(QueryResultHistory version) {
+    long nextMs =
+        inVersion(version.jobVersion() + 1)
+            .map(next -> next.rules().predatesChangeUntilMs())
+            .orElse(0L);
+    return Math.max(version.endPositionMs(), nextMs);
+  }
+
   /** Covers each range between some window boundaries, in the measures of one version. */
   List<RangeContributions> spans(QueryResultHistory as, List<Long> boundsMs, Rows rows) {
     List<Part> parts = parts(boundsMs.get(0), boundsMs.get(boundsMs.size() - 1));
     TotalsRules rules =
-        OtherVersionContribution.rulesFor(parts.stream().map(Part::history).toList(), as);
+        OtherVersionContribution.rulesFor(parts.stream().map(Part::history).toList(), as)
+            .within(limits(as, boundsMs.get(0), boundsMs.get(boundsMs.size() - 1)));
     List<RangeContributions> spans =
         boundsMs.stream().skip(1).map(any -> new RangeContributions(rules)).toList();
     for (Part part : parts) {

@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.job.UnverifiedWindows;
@@ -13,10 +14,12 @@ import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.row.WindowResult;
 import dev.weir.gateway.totals.TotalsRules;
+import dev.weir.query.decode.ReadingChange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -56,6 +59,8 @@ final class QueryResultHistory {
   private final RangeCover cover;
   private final Supplier<UnverifiedWindows> unverified;
 
+  private final Map<Integer, RecordLimits> limitsByVersion = new HashMap<>();
+  private final Map<Integer, ReadingChange> readingsByVersion = new HashMap<>();
   private WindowResult latest;
   private boolean longOver;
   private long newestCommitMs;
@@ -148,6 +153,19 @@ final class QueryResultHistory {
   /** Whether its bounds are as sure as another version's, and rest on the same group fields. */
   boolean isSampledLike(QueryResultHistory other) {
     return isAsSureAs(other) && inStrata().equals(other.inStrata());
+  }
+
+  /** The limits that held in its windows, in the fields of another version. */
+  RecordLimits limitsAs(QueryResultHistory other) {
+    return other.equals(this)
+        ? rules.limits()
+        : limitsByVersion.computeIfAbsent(
+            other.jobVersion, any -> RecordLimits.under(job, other.job, other.query));
+  }
+
+  /** What becomes of this query's input under a later version of the job. */
+  ReadingChange readingUnder(int version, Job later) {
+    return readingsByVersion.computeIfAbsent(version, any -> ReadingChange.of(job, query, later));
   }
 
   boolean isAsSureAs(QueryResultHistory other) {

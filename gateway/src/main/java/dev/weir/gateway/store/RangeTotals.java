@@ -258,9 +258,7 @@ public final class RangeTotals {
   /** The spans between some window boundaries. */
   public CumulativeSeries series(Query query, List<Long> boundsMs) {
     return new CumulativeSeries(
-        store.versions().rulesOfSaved(store.versions().keyOf(query)),
-        boundsMs.subList(1, boundsMs.size()),
-        spans(query, boundsMs.get(0), boundsMs));
+        boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs.get(0), boundsMs));
   }
 
   private long roundUp(Query query, long timeMs) {

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.RecordLimits;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.totals.RangeContributions;
 import dev.weir.gateway.totals.TotalsAccumulator;
@@ -23,7 +24,8 @@ final class RepeatedTotalsCache {
   private static final int MOST_GROUPS = 32;
   private static final long HOUR_MS = 3_600_000;
 
-  private record Key(String query, GroupFilter filter, List<Integer> by, long fromMs) {}
+  private record Key(
+      String query, RecordLimits limits, GroupFilter filter, List<Integer> by, long fromMs) {}
 
   /** The sums are only ever copied. */
   private record Early(long toMs, long edition, TotalsAccumulator sums) {}
@@ -46,7 +48,7 @@ final class RepeatedTotalsCache {
   /** Some empty totals with the span of this range added, or a copy of such. */
   TotalsAccumulator running(
       String query, long fromMs, long toMs, RangeContributions span, TotalsAccumulator empty) {
-    Key key = new Key(query, empty.filter(), empty.by(), fromMs);
+    Key key = new Key(query, empty.limits(), empty.filter(), empty.by(), fromMs);
     Early early = get(key);
     if (early == null
         || early.toMs != toMs

@@ -11,19 +11,18 @@ public final class CumulativeSeries {
   public record Point(
       long toMs, GroupTotal total, WindowCountsByCertainty counts, UnusedEvents unused) {}
 
-  private final TotalsRules rules;
   private final List<Long> endsMs;
   private final List<RangeContributions> steps;
 
-  public CumulativeSeries(TotalsRules rules, List<Long> endsMs, List<RangeContributions> steps) {
-    this.rules = rules;
+  public CumulativeSeries(List<Long> endsMs, List<RangeContributions> steps) {
+
     this.endsMs = endsMs;
     this.steps = steps;
   }
 
   /** One point for each step, in one pass. There is at least one. */
   public List<Point> cumulative(GroupFilter filter) {
-    TotalsAccumulator running = new TotalsAccumulator(rules, filter, new int[0]);
+    TotalsAccumulator running = new TotalsAccumulator(steps.get(0).rules(), filter, new int[0]);
     List<Point> points = new ArrayList<>();
     for (int step = 0; step < steps.size(); step++) {
       running.add(steps.get(step));

@@ -5,6 +5,7 @@ import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.SumOverGroups;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
 import dev.weir.gateway.row.RowSelection;
@@ -151,6 +152,10 @@ public final class TotalsAccumulator {
     copy.unused = unused;
     copy.lacking = lacking;
     return copy;
+  }
+
+  public RecordLimits limits() {
+    return rules.limits();
   }
 
   public GroupFilter filter() {

@@ -10,6 +10,7 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SourceSubset;
@@ -50,6 +51,7 @@ public final class TotalsRules {
   private final long jobStartMs;
   private final long changedMs;
   private final Query query;
+  private final RecordLimits limits;
   private final ResultSchedule schedule;
   private final List<ResultColumn> columns;
   private final boolean breakdown;
@@ -73,18 +75,32 @@ public final class TotalsRules {
   }
 
   public TotalsRules(Job job, Query query, int jobVersion, long firstWindowMs) {
-    this(job, query, jobVersion, firstWindowMs, slot -> false);
+    this(job, query, jobVersion, firstWindowMs, slot -> false, RecordLimits.of(job, query));
   }
 
   /** The same, for a total to which other versions may give negative terms in some slots. */
   public TotalsRules signedAlsoIn(IntPredicate slots) {
     return IntStream.range(0, slots()).filter(slots).allMatch(this::isSigned)
         ? this
-        : new TotalsRules(job, query, jobVersion, Math.max(jobStartMs, changedMs), slots);
+        : new TotalsRules(job, query, jobVersion, Math.max(jobStartMs, changedMs), slots, limits);
+  }
+
+  /** The same, for a total that draws on versions with these limits. */
+  public TotalsRules within(RecordLimits others) {
+    return others.equals(limits)
+        ? this
+        : new TotalsRules(
+            job, query, jobVersion, Math.max(jobStartMs, changedMs), this::isSigned, others);
   }
 
   private TotalsRules(
-      Job job, Query query, int jobVersion, long firstWindowMs, IntPredicate isAlsoSigned) {
+      Job job,
+      Query query,
+      int jobVersion,
+      long firstWindowMs,
+      IntPredicate isAlsoSigned,
+      RecordLimits limits) {
+    this.limits = limits;
     this.job = job;
     this.jobVersion = jobVersion;
     jobStartMs = jobVersion == 1 ? firstWindowMs : 0;
@@ -185,8 +201,15 @@ public final class TotalsRules {
     return IntStream.range(0, slots()).mapToObj(slot -> measure(slot).name()).toList();
   }
 
+  public RecordLimits limits() {
+    return limits;
+  }
+
+  /** The most that one record can add to a slot. */
   public double cap(int slot) {
-    return sketches.has(slot) ? job.mostItems() : job.mostPerEvent(measure(slot).numerator());
+    return sketches.has(slot)
+        ? limits.mostItems()
+        : limits.mostPerRecord(measure(slot).numerator());
   }
 
   /** The windows that start before this time take events from before the version began. */

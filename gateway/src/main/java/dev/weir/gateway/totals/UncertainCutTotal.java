@@ -22,7 +22,11 @@ final class UncertainCutTotal {
       return asCut;
     }
     var allowance =
-        new EdgeAllowance(rules.job(), rules.measures().stream().map(Optional::of).toList(), edges);
+        new EdgeAllowance(
+            rules.job(),
+            rules.limits(),
+            rules.measures().stream().map(Optional::of).toList(),
+            edges);
     List<ServedBound> bounds =
         allowance
             .widen(

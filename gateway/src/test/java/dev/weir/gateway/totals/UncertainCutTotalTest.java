@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.arrival.edge.CutDoubt;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
@@ -35,7 +36,8 @@ class UncertainCutTotalTest {
   private static final int IMPRESSIONS = 1;
   private static final int CTR = 3;
 
-  private final ResultStore store = new Log(1).store(Long.MAX_VALUE);
+  private final Log log = new Log(1);
+  private final ResultStore store = log.store(Long.MAX_VALUE);
   private long nextOffset;
   private ShardResult first;
 
@@ -80,6 +82,17 @@ class UncertainCutTotalTest {
 
     assertThat(total(0, 3).bounds().get(IMPRESSIONS))
         .isEqualTo(new ServedBound(300, 200, Double.POSITIVE_INFINITY));
+  }
+
+  @Test
+  void aLowerLimitLaterOnDoesNotNarrowIt() {
+    log.change(store, 2, file -> file.replace("max: 1000000", "max: 10"));
+    Query later = store.versions().job(2).orElseThrow().queries().get(0);
+
+    var after = store.totals().span(later, START, START + WINDOW).totals(GroupFilter.ALL).get(0);
+
+    assertThat(after.bounds().get(0).high()).isEqualTo(900 + 20 * 1e6);
+    assertThat(after.pace()).isEqualTo(total(0, 1).pace());
   }
 
   @Test

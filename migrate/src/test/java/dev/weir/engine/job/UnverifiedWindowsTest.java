@@ -7,6 +7,7 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.InvalidNearby;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Misreading;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.engine.job.UnverifiedWindows.Span;
@@ -165,6 +166,7 @@ class UnverifiedWindowsTest {
             Map.of(),
             UnusedByGroup.NONE,
             InvalidNearby.NONE,
+            new RecordLimits(1, List.of()),
             Optional.empty());
 
     byte[] record =

@@ -37,19 +37,28 @@ public final class Decoders {
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
-    return of(job, timeMs -> false);
+    return of(job, job);
+  }
+
+  /** One for panes in which another version of the job may have held. */
+  public static Decoder of(Job job, Job held) {
+    return of(job, held, timeMs -> false);
   }
 
   /**
-   * One for panes from before a change of the job.
+   * The same for panes whose late events an earlier version may have counted.
    *
    * @param isSettled by the time of the event in hand, which is {@link Long#MAX_VALUE} if it has
    *     none, whether to {@linkplain EventTime#markSettled mark} its slot
    */
-  public static Decoder of(Job stated, LongPredicate isSettled) {
+  public static Decoder of(Job stated, Job held, LongPredicate isSettled) {
     Job job = stated.asRun();
     if (!job.sources().areSeveral()) {
-      return ofRecords(job.encoding(), job.members(), ofValues(job, 0, ofMembers(job), isSettled));
+      return ofRecords(
+          job.encoding(),
+          held.encodings().get(0),
+          job.members(),
+          ofValues(job, 0, ofMembers(job), isSettled));
     }
     List<Decoder> bySource = new ArrayList<>();
     List<Decoder> membersBySource = new ArrayList<>();
@@ -59,17 +68,20 @@ public final class Decoders {
       bySource.add(
           ofRecords(
               source.encoding(),
+              held.encodings().stream().skip(bySource.size()).findFirst().orElse(source.encoding()),
               source.fields(),
               ofValues(job, bySource.size(), members, isSettled)));
     }
     return new SourcesDecoder(bySource, membersBySource);
   }
 
-  private static Decoder ofRecords(Encoding encoding, List<Field> members, Decoder ofEvents) {
-    Decoder values =
-        encoding.each().isEmpty()
-            ? ofEvents
-            : new ItemsDecoder(splitter(encoding, members), ofEvents);
+  private static Decoder ofRecords(
+      Encoding encoding, Encoding held, List<Field> members, Decoder ofEvents) {
+    ItemSplitter splitter = splitter(encoding, members);
+    if (splitter != null && ReadingChange.of(held, encoding) == ReadingChange.DIFFERENT) {
+      splitter = new OtherVersionSplitter(splitter, splitter(held, List.of()));
+    }
+    Decoder values = splitter == null ? ofEvents : new ItemsDecoder(splitter, ofEvents);
     return encoding
         .registry()
         .<Decoder>map(any -> new RegistryDecoder(encoding, values))

@@ -5,6 +5,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.SourceReach;
 import dev.weir.core.job.Sources;
 import java.util.List;
@@ -21,9 +22,14 @@ import java.util.stream.IntStream;
  * @param spared the measures to which no source that is in doubt can add
  */
 public record EdgeAllowance(
-    Job job, List<Optional<Measure>> columns, WindowEdges edges, Set<Measure> spared) {
-  public EdgeAllowance(Job job, List<Optional<Measure>> columns, WindowEdges edges) {
-    this(job, columns, edges, sparedAmong(job, columns, edges));
+    Job job,
+    RecordLimits limits,
+    List<Optional<Measure>> columns,
+    WindowEdges edges,
+    Set<Measure> spared) {
+  public EdgeAllowance(
+      Job job, RecordLimits limits, List<Optional<Measure>> columns, WindowEdges edges) {
+    this(job, limits, columns, edges, sparedAmong(job, columns, edges));
   }
 
   private static Set<Measure> sparedAmong(
@@ -54,7 +60,7 @@ public record EdgeAllowance(
   private double worth(Measure sum, double events) {
     return spared.contains(sum)
         ? 0
-        : sum.factor().apply(events * job.mostPerEvent(sum.numerator()), 1);
+        : sum.factor().apply(events * limits.mostPerRecord(sum.numerator()), 1);
   }
 
   /** Widens one row's bounds, and leaves its estimates. */

@@ -1,0 +1,60 @@
+package dev.weir.query.decode;
+
+import dev.weir.core.job.Each;
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Sources;
+import dev.weir.query.binary.SchemaComparison;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What one version of a job makes of the records that another could read. It decides whether the
+ * one can vouch for the other's input. The constants go from best to worst.
+ */
+public enum ReadingChange {
+  /** It finds the same events in each. */
+  ALIKE,
+  /** It may find a record invalid instead, which shows in its counts. */
+  STRICTER,
+  /** It may find other events, or none, and nothing would show it. */
+  DIFFERENT;
+
+  /** The worst among the sources that a query of the writing version reads. */
+  public static ReadingChange of(Job written, Query query, Job read) {
+    long sources = written.sourcesOf(query);
+    return IntStream.range(0, written.sources().count())
+        .filter(source -> Sources.has(sources, source))
+        .mapToObj(
+            source ->
+                source < read.sources().count()
+                    ? of(written.encodings().get(source), read.encodings().get(source))
+                    : DIFFERENT)
+        .max(Comparator.naturalOrder())
+        .orElse(ALIKE);
+  }
+
+  static ReadingChange of(Encoding written, Encoding read) {
+    if (written.kind() != read.kind()
+        || !listsOf(written).equals(listsOf(read))
+        || !SchemaComparison.readsAlike(written, read)) {
+      return DIFFERENT;
+    }
+    // A line is no array, and one object is not several lines.
+    boolean takesAll =
+        written.each().map(Each::path).equals(read.each().map(Each::path))
+            && mostItems(written) <= mostItems(read);
+    return takesAll ? ALIKE : STRICTER;
+  }
+
+  /** A record that lacks these lists has no events, and is valid all the same. */
+  private static List<String> listsOf(Encoding encoding) {
+    return encoding.each().filter(each -> !each.hasOnlyItems()).map(Each::path).orElse(List.of());
+  }
+
+  private static int mostItems(Encoding encoding) {
+    return encoding.each().map(Each::maxItems).orElse(1);
+  }
+}
