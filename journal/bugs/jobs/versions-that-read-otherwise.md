@@ -1,0 +1,31 @@
+# A version that read records in another way vouched for earlier input
+
+**Found by** independent tests of `62c35477`: the outside cases `copies/open_window_emptied_by_each`, `late_after_each_is_added` and
+`late_after_max_items_is_lowered`, and `suspected/late_json_after_avro` and `late_json_after_protobuf`.
+
+**How it showed.** A job in event time gained `each: events[]`. A window that was still open had 100 punctual events, and its recount, total and bill were exactly 0.
+After such a change, a lower `max_items` or a change of format, half of a closed window came late in the old form. Its total stayed exact, and `weir bill` exited 0 with half.
+
+**Cause.** Versions were compared by their fields, and never by how they find events in a record. To the new version an old record was an empty list, which is valid,
+or was invalid, which a late counter did not report.
+
+**Fix.** `ReadingChange` says what one version makes of another's records, and everything that leans on another version asks it.
+
+| It reads them | When | As a witness of late events | Reading the other's panes |
+|---|---|---|---|
+| Alike | The same format, lists and schema, and no lower `max_items` | Vouches | As before |
+| More strictly | A lower `max_items`, or lines, an array or one object in place of another of those | Vouches, but each invalid event may be late. A counter's record now has `events_invalid` | As before: the record is invalid |
+| Differently | Another format, list or Avro schema, or a Protobuf field with another number or type | Is none, so earlier totals have no upper bound and bills search the input | A record that had events and has none now is invalid (`OtherVersionSplitter`) |
+
+A counter is also stricter if the limits of a field that it reads were narrowed.
+
+**Not chosen.**
+
+- *Plan no counter for such a version.* Counters are numbered in order, and stored results and rollups name them by number. Dropping one would give a stored job's counts to another query.
+- *Call every changed schema or lower limit different.* Adding a Protobuf field and tightening `max_items` are ordinary, and each would open every earlier total until `weir accept`.
+- *Refuse every window that draws on panes of the other version.* With any `earliness`, all first windows do, though those panes may hold only records of the new form.
+
+**Cost.** After a change of the third kind, earlier totals in event time have `high: null` until `weir accept --late-input`. After one of the second, junk that comes later
+is charged to them, since a count does not say why an event was invalid. Counts that 0.3.0 stored have no invalid events. Nothing changes for a reader.
+
+**Tests.** `ReadingChangeTest`, and `LateEventAccountTest.aVersionThatWouldNotNoticeTheOldRecordsVouchesForNone` and `aRecordThatOnlyALowerLimitRefusesMayBeLate`.
