@@ -449,4 +449,38 @@ class UnusedEventsTest {
     Served.Event event = stream.next();
     return event.name().equals("summary") ? event.data() : nextSummary(stream);
   }
+
+
+  @Test
+  void norDoDroppedCopies() throws Exception {
+    served.add(withInvalid(window(0), 5).with("events_duplicate", 2500).commit());
+
+    assertThat(total(0, 1).get("past_tolerance").asBoolean()).isTrue();
+  }
+
+  @Test
+  void itemsAreSetAgainstItems() throws Exception {
+    for (int nth = 0; nth < 2; nth++) {
+      Log.Draft window = withInvalid(window(nth), 1).with("events_invalid_estimate", 40);
+      served.add(window.with("further_items", nth == 0 ? 39 : 50_000).commit());
+    }
+
+    assertThat(total(0, 1).get("past_tolerance").asBoolean()).isTrue();
+    assertThat(total(1, 2).get("past_tolerance").asBoolean()).isFalse();
+  }
+
+  @Test
+  void invalidEventsBesideARangeCountUnderAWhereToo() throws Exception {
+    var listed = new UnusedGroupsRecord.Listed(List.of(), new Counts(50, 0, 0));
+    log.change(
+        store,
+        1,
+        file -> Log.inEventTime(file).replaceFirst("GROUP BY", "WHERE region <> 'x' GROUP BY"));
+    served.add(
+        window(1)
+            .with("invalid_after", Map.of("listed", List.of(listed), "others", Counts.NONE))
+            .commit());
+
+    assertThat(total(1, 2).get("events_invalid").asInt()).isEqualTo(50);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.weir.cli.author;
 
+import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Decoder;
@@ -122,12 +123,14 @@ public final class JobTrial {
   }
 
   private void add(int record, CutItem entry, Decoder decoder) {
-    events++;
+    int weight = ItemSplitter.eventsOf(entry.itemNote());
+events += weight;
     unreadByLists.values().forEach(lists -> lists.add(entry));
     Event event = new Event(fields.size());
     String problem = decode(decoder, entry, event);
     if (problem != null && !event.hasBadFields()) {
-      whyIllFormed = illFormed++ == 0 ? problem : whyIllFormed;
+      whyIllFormed = illFormed == 0 ? problem : whyIllFormed;
+illFormed += weight;
     } else {
       IntStream.range(0, fields.size()).forEach(field -> addField(field, event, entry));
     }

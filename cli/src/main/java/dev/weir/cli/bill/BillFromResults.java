@@ -82,30 +82,17 @@ public record BillFromResults(
       store.tidy();
     }
     var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
-    double[] sizes = new double[aggregates.size()];
     ExactSums.Receiver add =
-        (group, units, sketches) -> {
-          stored.addSums(held(group.asList()), aggregates, units, sketches);
-          Arrays.setAll(sizes, i -> sizes[i] + (Double.isNaN(units[i]) ? 0 : Math.abs(units[i])));
-        };
+        (group, units, sketches) ->
+            stored.addSums(held(group.asList()), aggregates, units, sketches, exact.limits());
     if (!exact.forEachGroup(add)) {
       return Optional.empty();
     }
-    // Results do not say how many events passed a WHERE, but a sum of such a size takes so many.
-    ToLongFunction<Aggregate> fewestEvents =
-        sum ->
-            aggregates.contains(sum)
-                ? bill.job().fewestEvents(sum, sizes[aggregates.indexOf(sum)])
-                : 0;
-    long selected =
-        bill.job().takesEveryEvent(sums) && !aggregates.contains(Aggregate.count(Condition.ALWAYS))
-            ? Long.MAX_VALUE
-            : aggregates.stream().mapToLong(fewestEvents).max().orElseThrow();
-    UnusedEvents unused = UnusedEvents.NONE;
+UnusedEvents unused = UnusedEvents.NONE;
     for (Stretch closed : exact.covered()) {
       unused = unused.plus(unusedIn(closed, exact, query.isInEventTime(), stored));
     }
-    noteShortfalls(exact, unused.withUnsampledAsUnread(), stored, selected, fewestEvents);
+    noteShortfalls(exact, unused.withUnsampledAsUnread(), stored);
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));
     for (Stretch gap : exact.gaps()) {
       noteReading(gap);
@@ -144,25 +131,11 @@ public record BillFromResults(
         .toList();
   }
 
-  private void noteShortfalls(
-      ExactSums exact,
-      UnusedEvents unused,
-      ExactTotals stored,
-      long selected,
-      ToLongFunction<Aggregate> fewestEvents) {
-    long late = unused.lateError() + unused.late() + unused.wild();
-    long unseen = unused.owners().unread();
-    long used = Math.max(0, unused.owners().own() - unused.ownInvalid() - late - unseen);
+  private void noteShortfalls(ExactSums exact, UnusedEvents unused, ExactTotals stored) {
     unused.ofUnseenInput().ifPresent(stored::note);
-    stored.countEvents(
-        unused.all(),
-        Math.min(used, selected),
-        unused.invalid(),
-        late,
-        fewestEvents,
-        unused::mostOf);
-    stored.countOwners(unused.owners().byGroup(), this::held, unused.owners().unselected());
-    BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
+    stored.countEvents(unused.all(), unused.invalid(), unused.mostCounted(), unused::mostCounted);
+    stored.countOwners(unused.owners().byGroup(), this::held);
+BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
     BillEdges.ofCopiesInDoubt(OldData.readFor(exact::copiesInDoubt)).ifPresent(stored::note);

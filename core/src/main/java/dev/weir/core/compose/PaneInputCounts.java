@@ -116,9 +116,10 @@ final class PaneInputCounts {
     return all;
   }
 
-  private static SubsetCounts ofBothShards(SubsetCounts one, SubsetCounts other) {
+  /** Only the first knows how many events the records held. */
+private static SubsetCounts ofBothShards(SubsetCounts one, SubsetCounts other) {
     return new SubsetCounts(
-        Math.max(one.events(), other.events()), one.invalid() + other.invalid(), 0, 0);
+        one.events(), one.invalid() + other.invalid(), 0, 0);
   }
 
   /** Counts a row of late or wild events for the sources that they may be of. */

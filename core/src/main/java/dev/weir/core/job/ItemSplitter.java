@@ -6,8 +6,14 @@ package dev.weir.core.job;
  */
 public interface ItemSplitter {
   /**
+   * Each item is decoded with what it reads of its record. This limits those bytes over all the
+   * items, since the time for one record would otherwise grow with the square of its size.
+   */
+  long MOST_REPEATED_BYTES = 512 << 20;
+
+  /**
    * Takes a record in hand, and says how many events it holds. One that is malformed, or has too
-   * many items, is a single invalid event. The buffer must not change while its items are asked
+   * many items, is a single one, which is {@link Refused}. The buffer must not change while its items are asked
    * for.
    */
   int split(byte[] buffer, int start, int length);
@@ -23,8 +29,27 @@ public interface ItemSplitter {
   /** What a splitter has found out that an item's bytes do not say. */
   sealed interface Note {}
 
-  /** The whole record is invalid. */
-  record Refused(String reason) implements Note {}
+  /**
+   * The whole record is invalid.
+   *
+   * @param events how many it holds, or may hold if they cannot be counted. It weighs as that many
+   *     against the job's tolerance
+   */
+  record Refused(String reason, int events) implements Note {
+    public Refused {
+      events = Math.max(1, events);
+    }
+
+    /** For a record whose items would repeat more than {@link #MOST_REPEATED_BYTES}. */
+    public static Refused ofRepeats(int items) {
+      return new Refused("its items share over 512 MiB of its fields, key and headers in all", items);
+    }
+  }
+
+  /** How many events the one with this note stands for. */
+  static int eventsOf(Note note) {
+    return note instanceof Refused refused ? refused.events : 1;
+  }
 
   /** By member, the values of an item of a binary format. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

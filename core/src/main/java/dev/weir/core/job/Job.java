@@ -447,11 +447,6 @@ public record Job(
     return mostItems() * Math.max(1, Math.max((double) field.max(), -(double) field.min()));
   }
 
-  /** How many records at least give an aggregate so many whole units. NaN stands for null. */
-  public long fewestEvents(Aggregate aggregate, double units) {
-    return aggregate.isSum() ? (long) (Math.abs(units) / mostPerEvent(aggregate)) : 0;
-  }
-
   /** Whether a query selects every event of the sources that it reads. */
   public boolean takesEveryEvent(Query query) {
     return query.where().equals(Condition.ALWAYS)

@@ -126,6 +126,7 @@ public record Result(
     }
     long read = job.sourcesOf(query);
     InputCounts own = InputCounts.total(bySource, read);
+InvalidEvents others = InputCounts.total(bySource, ~read).invalid().orElse(InvalidEvents.NONE);
     return new Result(
         windowMs,
         shard,
@@ -133,8 +134,7 @@ public record Result(
         own.decoded(),
         own.skipped().events(),
         own.missing(),
-        own.unread(),
-        invalid,
+        own.unread(), invalid.without(others.tombstones(), others.furtherItems()),
         answers,
         edges.seenBy(read),
         stragglers,
@@ -155,8 +155,9 @@ public record Result(
     Map<String, SubsetCounts> counts = new TreeMap<>();
     for (SourceSubset subset : bySource.isEmpty() ? List.<SourceSubset>of() : subsets) {
       InputCounts own = InputCounts.total(bySource, subset.sources());
-      long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
-      counts.put(subset.name(), new SubsetCounts(own.events(), invalidOnes, 0, 0));
+      long held = own.invalid().orElse(InvalidEvents.NONE).eventsIn(own.events());
+long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
+      counts.put(subset.name(), new SubsetCounts(held, invalidOnes, 0, 0));
     }
     return counts;
   }

@@ -1,6 +1,6 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.job.Tolerance;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Map;
@@ -26,14 +26,8 @@ public record SubsetCounts(long events, long invalid, long late, long wild) {
     return invalid + late + wild;
   }
 
-  /** An invalid event has no time, and so may be wild too. This leaves those out. */
-  public long lateOrWild() {
-    return late + Math.max(0, wild - invalid);
-  }
-
-  /** What is compared with the job's tolerance. */
-  public double share() {
-    return Tolerance.shareOf(unused(), events);
+  public LackingEvents lacking() {
+    return LackingEvents.among(events, invalid, late + wild);
   }
 
   /** Writes the counts of some subsets, by their names. */

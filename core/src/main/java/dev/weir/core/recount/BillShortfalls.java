@@ -1,9 +1,10 @@
 package dev.weir.core.recount;
 
+import java.util.EnumSet;
+import java.math.BigDecimal;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.core.job.Tolerance;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -11,7 +12,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
-/** All that a bill may lack, and the one rule for whether it may be printed nevertheless. */
+/** All that a bill may lack, in words. {@link LackingEvents} judges whether it may be printed. */
 public final class BillShortfalls {
 
   private final List<ExactTotals> parts;
@@ -19,10 +20,12 @@ public final class BillShortfalls {
   private final List<Shortfall> shortfalls = new ArrayList<>();
   private final GroupShares byGroup = new GroupShares();
   private final SourceShares bySource = new SourceShares();
-  private final long events;
+  private final long records;
 
-  /** The events that pass the query's WHERE, of which the late ones are a share. */
-  private long selected;
+/** The events that were found to be late, or to have no usable time. */
+private long late;
+
+  
 
   public BillShortfalls(List<ExactTotals> parts) {
     this(parts, "bill", "The dead letters say why.");
@@ -31,7 +34,8 @@ public final class BillShortfalls {
   private BillShortfalls(List<ExactTotals> parts, String answer, String whyInvalid) {
     this.answer = answer;
     this.parts = parts;
-    events = sum(part -> part.events() - part.events(EventTiming.ELSEWHERE));
+    records = sum(ExactTotals::events);
+long events = records + sum(part -> part.furtherItems() - part.events(EventTiming.ELSEWHERE));
     long invalid = sum(ExactTotals::invalid);
     parts.forEach(part -> byGroup.absorb(part.byGroup(), UnaryOperator.identity()));
     parts.forEach(part -> bySource.absorb(part.bySource()));
@@ -43,8 +47,7 @@ public final class BillShortfalls {
               "%d of the %d events are invalid, and add nothing to sums.%s %s"
                   .formatted(invalid, events, byGroup.mostInvalid(), whyInvalid)));
     }
-    selected = sum(part -> part.events(EventTiming.COUNTED));
-    if (selected == 0) {
+    if (sum(part -> part.events(EventTiming.COUNTED)) == 0) {
       // The source lags, so the range's own events may be yet to come.
       noteLate(
           EventTiming.LATE_FOR_EARLIER,
@@ -69,7 +72,7 @@ public final class BillShortfalls {
         shortfalls.add(each);
       }
     }
-    byGroup.addUnseen(sum(BillShortfalls::unseenIn));
+    
   }
 
   /** Those of an answer that no node has read. */
@@ -77,7 +80,7 @@ public final class BillShortfalls {
     return new BillShortfalls(List.of(read), "answer", "'weir check --bootstrap' may say why.");
   }
 
-  /** The records that may have been late events, and that nobody has read. */
+  /** The events that may have been late, and that nobody has read. */
   private static long unseenIn(ExactTotals part) {
     return part.shortfalls().stream()
         .filter(each -> each.cause() == ShortfallCause.LATE_INPUT)
@@ -90,32 +93,15 @@ public final class BillShortfalls {
   }
 
   private void noteLate(EventTiming timing, String why) {
-    long late = sum(part -> part.events(timing));
-    if (late > 0) {
-      selected += late;
+    long events = sum(part -> part.events(timing)); if (events > 0) { late += events;
+      
       // Results say only roughly when their late events were, so they count some of other times.
       boolean isLimit =
           parts.stream().anyMatch(part -> part.isFromResults() && part.events(timing) > 0);
       shortfalls.add(
           new Shortfall(
-              ShortfallCause.LATE_INPUT,
-              late,
-              "%s%d events are left out. They %s".formatted(isLimit ? "Up to " : "", late, why)));
+              ShortfallCause.LATE_INPUT, events, "%s%d events are left out. They %s".formatted(isLimit ? "Up to " : "", events, why)));
     }
-  }
-
-  /** Events that the query does not select hide no shortfall among those that it does. */
-  private double shareOf(Shortfall shortfall, double tolerance) {
-    return switch (shortfall.cause()) {
-      case LATE_INPUT -> shortfall.shareOf(selected);
-      case INVALID_INPUT -> invalidShare(tolerance);
-      default -> shortfall.shareOf(events);
-    };
-  }
-
-  private double invalidShare(double tolerance) {
-    long invalid = sum(part -> part.ownInvalid(tolerance));
-    return Tolerance.shareOf(invalid, selected + invalid);
   }
 
   public List<Shortfall> all() {
@@ -126,19 +112,34 @@ public final class BillShortfalls {
     return shortfalls.stream().filter(each -> !accepted.contains(each.cause())).toList();
   }
 
-  private boolean isBeyond(double tolerance, List<Shortfall> open) {
-    return open.stream().mapToDouble(each -> shareOf(each, tolerance)).sum() > tolerance;
+  private boolean isBeyond(double tolerance, Collection<ShortfallCause> accepted) {
+    List<Shortfall> open = open(accepted);
+    var counted = EnumSet.of(ShortfallCause.INVALID_INPUT, ShortfallCause.LATE_INPUT);
+long inDoubt = open.stream().filter(each -> !counted.contains(each.cause())).mapToLong(Shortfall::events).sum();
+ return open.stream().anyMatch(each -> each.events() == Shortfall.UNKNOWN)
+        || new LackingEvents(
+                sum(part -> part.events(EventTiming.COUNTED)),
+                sum(part -> part.ownInvalid(tolerance)),
+                late)
+            .plusLate(unseen(accepted))
+            .accepting(accepted)
+            .plusDoubt(inDoubt, records)
+            .exceed(tolerance);
   }
 
   /** Empty if they are within the tolerance, and otherwise perhaps a sentence on whose they are. */
-  private Optional<String> excess(double tolerance, List<Shortfall> open) {
-    var causes = open.stream().map(Shortfall::cause).distinct().toList();
-    return isBeyond(tolerance, open)
+  private Optional<String> excess(double tolerance, Collection<ShortfallCause> accepted) {
+    long unseen = unseen(accepted);
+    return isBeyond(tolerance, accepted)
         ? Optional.of("")
         : bySource
-            .beyond(tolerance, open)
-            .or(() -> byGroup.beyond(new Tolerance(tolerance), causes, parts))
+            .beyond(tolerance, accepted, open(accepted), unseen)
+            .or(() -> byGroup.beyond(tolerance, accepted, parts, unseen))
             .map(" "::concat);
+  }
+
+  private long unseen(Collection<ShortfallCause> accepted) {
+    return accepted.contains(ShortfallCause.LATE_INPUT) ? 0 : sum(BillShortfalls::unseenIn);
   }
 
   /** Whether it has late or invalid events that are not accepted, and that only results told of. */
@@ -156,23 +157,22 @@ public final class BillShortfalls {
   public boolean needsInput(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open = open(accepted);
     return (restsOnCounts(accepted) || !open.stream().allMatch(each -> each.doubt().knowsSources()))
-        && excess(tolerance, open).isPresent();
+        && excess(tolerance, accepted).isPresent();
   }
 
   /**
-   * Throws a {@link SetupException} if those that are not accepted are past the {@link Tolerance}.
+   * Throws a {@link SetupException} if those that are not accepted are past the tolerance.
    */
   public void requireWithin(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open = open(accepted);
-    Optional<String> excess = excess(tolerance, open);
+    Optional<String> excess = excess(tolerance, accepted);
     if (excess.isPresent()) {
       throw new SetupException(
           ("There is no %s, since it may be off by more than the job's tolerance of %s. %s%s"
                   + " To print it as it is, give --accept %s.")
               .formatted(
                   answer,
-                  new Tolerance(tolerance),
-                  open.stream().map(Shortfall::inRefusal).collect(joining(" ")),
+                  BigDecimal.valueOf(tolerance).movePointRight(2).stripTrailingZeros().toPlainString() + "%", open.stream().map(Shortfall::inRefusal).collect(joining(" ")),
                   excess.get(),
                   open.stream().map(each -> each.cause().code()).distinct().collect(joining(","))));
     }
@@ -180,7 +180,7 @@ public final class BillShortfalls {
 
   /** The same for a sample, which has too few of a group's or a source's events to judge those. */
   public void requireSampleWithin(double tolerance, Collection<ShortfallCause> accepted) {
-    if (isBeyond(tolerance, open(accepted))) {
+    if (isBeyond(tolerance, accepted)) {
       requireWithin(tolerance, accepted);
     }
   }

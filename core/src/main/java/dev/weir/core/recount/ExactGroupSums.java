@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.job.RecordLimits;
 import static dev.weir.core.job.EventColumns.MOST_ROWS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -241,8 +242,7 @@ final class ExactGroupSums {
 
   /** See {@link ExactTotals#addSums}. */
   void addSums(
-      List<String> group, List<Aggregate> sums, double[] units, Map<Aggregate, Sketch> sketches) {
-    event.setGroup(compiled.job().fields(), query.groupBy(), group);
+      List<String> group, List<Aggregate> sums, double[] units, Map<Aggregate, Sketch> sketches, RecordLimits limits) { event.setGroup(compiled.job().fields(), query.groupBy(), group);
     spelled.clear();
     spellGroupKey(event, 0);
     int key = keys.add(spelled.array(), 0, spelled.position());
@@ -251,7 +251,7 @@ final class ExactGroupSums {
     countUsed(
         key,
         IntStream.range(0, units.length)
-            .mapToLong(i -> compiled.job().fewestEvents(sums.get(i), units[i]))
+            .mapToLong(i -> limits.fewestEvents(sums.get(i), units[i]))
             .max()
             .orElse(0));
     for (int i = 0; i < units.length; i++) {

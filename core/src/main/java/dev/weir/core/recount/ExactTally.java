@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -50,10 +51,17 @@ final class ExactTally {
   private final long[] classOfRow = new long[EventColumns.MOST_ROWS];
   private final boolean[] isRowUsed = new boolean[EventColumns.MOST_ROWS];
 
-  private long lastUsedOffset = -1;
+  
 
-  long events;
-  long invalid;
+  final RecordLimits limits;
+
+/** In records. */
+long events;
+
+/** The events that those held besides their first. */
+long furtherItems;
+
+long invalid;
 
   /** The invalid events that may pass the query's WHERE. */
   private long ownInvalid;
@@ -69,6 +77,7 @@ final class ExactTally {
     this.classifier = classifier;
     this.compiled = compiled;
     this.query = query;
+limits = RecordLimits.of(compiled.job(), query);
     rule = compiled.validity().ruleOf(query);
     stages =
         new ValidityStage(rule).into(new WhereStage(compiled.job(), query.where()).into(this::sum));
@@ -92,6 +101,7 @@ final class ExactTally {
     ColumnBlock block = everyRow.block();
     int records = block.records() - block.laterItems();
     events += records;
+furtherItems += block.records() - records;
     bySource.addRead(records);
     if (classifier != Classifier.ALL_ALIKE) {
       nearby.beginPane(block.paneStartMs());
@@ -125,28 +135,17 @@ final class ExactTally {
     boolean isValid = block.verdict(rule, row) == Verdict.ITSELF;
     if (block.isRejoined(row)) {
       classOfRow[row] = Classifier.LEFT_OUT;
-      isRowUsed[row] = isValid && count(EventTiming.LATE, block, row);
+      isRowUsed[row] = isValid && count(EventTiming.LATE);
     } else {
       classOfRow[row] = classifier.classOf(paneMs, event);
       isRowUsed[row] =
-          isValid && count(classifier.timingOf(paneMs, event, block.stampMs(row)), block, row);
+          isValid && count(classifier.timingOf(paneMs, event, block.stampMs(row)));
     }
   }
 
-  /**
-   * Counts the valid event in hand, and says whether it is in all of its windows. What is lacking
-   * may be a whole record, so it is set against records, and only a record's first used item
-   * counts.
-   */
-  private boolean count(EventTiming timing, ColumnBlock block, int row) {
-    if (timing == EventTiming.COUNTED) {
-      boolean isSameRecord = block.item(row) > 0 && block.offset(row) == lastUsedOffset;
-      lastUsedOffset = block.offset(row);
-      if (isSameRecord) {
-        return false;
-      }
-    }
-    eventsByTiming[TIMINGS.indexOf(timing)]++;
+  /** Counts the valid event in hand, and says whether it is in all of its windows. */
+  private boolean count(EventTiming timing) {
+eventsByTiming[TIMINGS.indexOf(timing)]++;
     bySource.add(timing, event);
     nearby.add(timing);
     if (timing.isLacking() && !query.groupBy().isEmpty()) {
@@ -156,8 +155,9 @@ final class ExactTally {
   }
 
   private void countInvalid(ColumnBlock block, int row) {
-    if (block.isRejoined(row)) {
-      eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)]++; // Its table's row then is unknown.
+    int weight = block.weight(row);
+furtherItems += weight - 1;
+if (block.isRejoined(row)) { eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)]++; // Its table's row then is unknown.
       return;
     }
     String problem = block.reason(row);
@@ -171,17 +171,17 @@ final class ExactTally {
     if (timing == InvalidTiming.ELSEWHERE) {
       return;
     }
-    invalid++;
-    owner.take(event, keyed ? keyFields : null);
+    invalid += weight;
+owner.take(event, keyed ? keyFields : null);
     if (owner.mayBeSelected()) {
-      bySource.addInvalid(timing);
+      bySource.addInvalid(timing, weight);
       if (timing == InvalidTiming.OWN) {
-        ownInvalid++;
+        ownInvalid += weight;
       } else {
-        nearby.addJunk();
+        nearby.addJunk(weight);
       }
       if (owner.hasGroup()) {
-        byGroup.add(owner.group(), new UnusedByGroup.Counts(1, 0, 0));
+        byGroup.add(owner.group(), new UnusedByGroup.Counts(weight, 0, 0));
       }
     }
     owner.release();
@@ -193,28 +193,24 @@ final class ExactTally {
 
   /** See {@link ExactTotals#countEvents}. */
   void countEvents(
-      long all,
-      long counted,
-      long invalidOnes,
-      long late,
-      ToLongFunction<Aggregate> fewestEvents,
-      Function<String, SubsetCounts> ofSubset) {
-    events += all;
+      long records, long invalidOnes, LackingEvents ofQuery, Function<String, LackingEvents> ofSubset) {
+    events += records;
+    furtherItems += limits.mostItems() == 1 ? 0 : Math.max(0, ofQuery.used() + invalidOnes - records);
     invalid += invalidOnes;
-    ownInvalid += invalidOnes;
-    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += counted;
-    eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += late;
-    bySource.addCounted(ofSubset, fewestEvents, counted + invalidOnes + late >= all);
+    ownInvalid += ofQuery.invalid();
+    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += ofQuery.used();
+    eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += ofQuery.late();
+    bySource.addCounted(ofSubset, limits.mostItems());
   }
 
-  void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held, long unselected) {
+  void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held) {
     unused.listed().forEach((group, its) -> byGroup.add(held.apply(group), its));
     byGroup.addToAny(unused.unlistedOfOne());
-    ownInvalid -= unselected;
   }
 
   void absorb(ExactTally other) {
     events += other.events;
+furtherItems += other.furtherItems;
     invalid += other.invalid;
     ownInvalid += other.ownInvalid;
     nearby.absorb(other.nearby);

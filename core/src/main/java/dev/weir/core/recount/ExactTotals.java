@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.aggregate.SketchColumn;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
@@ -113,6 +114,15 @@ public final class ExactTotals {
     scan.read(batch);
   }
 
+  /** The most events that one unread record may hold. */
+  public int mostItems() {
+    return unflushed.limits.mostItems();
+  }
+
+  long furtherItems() {
+    return tally().furtherItems;
+  }
+
   long ownInvalid(double tolerance) {
     return tally().ownInvalid(tolerance);
   }
@@ -140,33 +150,27 @@ public final class ExactTotals {
    *
    * @param units of each of the sums that the query's measures name, or NaN for null
    * @param sketches of those that are sketches, whose units are NaN
+   * @param limits those under which the events were read
    */
   public void addSums(
-      List<String> group, List<Aggregate> named, double[] units, Map<Aggregate, Sketch> sketches) {
-    tally().sums.addSums(group, named, units, sketches);
+      List<String> group, List<Aggregate> named, double[] units, Map<Aggregate, Sketch> sketches, RecordLimits limits) { tally().sums.addSums(group, named, units, sketches, limits);
   }
 
   /**
-   * Counts the events behind such sums. Any invalid one may have passed the query's WHERE.
+   * Counts the events behind such sums.
    *
-   * @param counted no more than passed it and were used
-   * @param fewestEvents the same for each sum
-   * @param ofSubset no fewer than were unused, by the name of a subset of the sources
+   * @param invalid whether or not they pass the query's WHERE
+   * @param ofSubset by the name of a subset of the sources
    */
   public void countEvents(
-      long all,
-      long counted,
-      long invalidOnes,
-      long late,
-      ToLongFunction<Aggregate> fewestEvents,
-      Function<String, SubsetCounts> ofSubset) {
-    tally().countEvents(all, counted, invalidOnes, late, fewestEvents, ofSubset);
+      long records, long invalid, LackingEvents ofQuery, Function<String, LackingEvents> ofSubset) {
+    tally().countEvents(records, invalid, ofQuery, ofSubset);
     isFromResults = true;
   }
 
-  /** Says whose those unused events were, and how many of the invalid ones fail the WHERE. */
-  public void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held, long unselected) {
-    tally().countOwners(unused, held, unselected);
+  /** Says whose those unused events were. */
+  public void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held) {
+    tally().countOwners(unused, held);
   }
 
   /** Adds the totals of other input, and takes over their state. */

@@ -1,7 +1,6 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.job.GroupMap;
-import dev.weir.core.job.Tolerance;
 import dev.weir.core.sample.UnusedByGroup.Counts;
 import java.util.Collection;
 import java.util.List;
@@ -20,13 +19,6 @@ final class GroupShares {
   /** What any group may lack besides, since results list only the groups with most. */
   private Counts ofAny = Counts.NONE;
 
-  /** Unread records that may be late events. Each group on the bill is held to all of them. */
-  private long unseen;
-
-  void addUnseen(long records) {
-    unseen += records;
-  }
-
   void add(List<String> group, Counts more) {
     if (!group.isEmpty()) {
       unused.merge(group, more, Counts::plus);
@@ -42,31 +34,33 @@ final class GroupShares {
     addToAny(part.apply(other.ofAny));
   }
 
-  /** Describes the groups that lack more than the tolerance of their own events. */
+  /**
+   * Describes the groups that lack more than the tolerance of their own events.
+   *
+   * @param unseen the events that may have been late. Each group on the bill is held to all of them
+   */
   Optional<String> beyond(
-      Tolerance tolerance, Collection<ShortfallCause> causes, List<ExactTotals> parts) {
-    ToLongFunction<Counts> lacking =
-        its -> causes.stream().mapToLong(cause -> cause.eventsOf(its)).sum();
-    if (tolerance.isExceededBy(lacking.applyAsLong(ofAny), 0)) {
+      double tolerance, Collection<ShortfallCause> accepted, List<ExactTotals> parts, long unseen) {
+    if (LackingEvents.of(0, ofAny).accepting(accepted).exceed(tolerance)) {
       return Optional.of(
           "Results do not name the group of each, so a group may have lost all that it had.");
     }
-    Map<List<String>, Long> own = new GroupMap<>();
-    long ofEach = causes.contains(ShortfallCause.LATE_INPUT) ? unseen : 0;
-    if (ofEach > 0) {
+    if (unseen > 0) {
       parts.forEach(part -> part.forEachUsed((group, events) -> add(group, Counts.NONE)));
     }
-    unused.forEach((group, its) -> own.put(group, its.all() + ofEach));
-    if (!own.isEmpty()) {
+    Map<List<String>, Long> used = new GroupMap<>();
+    unused.keySet().forEach(group -> used.put(group, 0L));
+    if (!used.isEmpty()) {
       parts.forEach(
           part ->
               part.forEachUsed(
-                  (group, events) -> own.computeIfPresent(group, (same, sum) -> sum + events)));
+                  (group, events) -> used.computeIfPresent(group, (same, sum) -> sum + events)));
     }
-    String finding = "Some groups " + (ofEach > 0 ? "may lack" : "lack");
+    String finding = "Some groups " + (unseen > 0 ? "may lack" : "lack");
     return name((group, its) -> {
-          long most = lacking.applyAsLong(its) + ofEach;
-          return tolerance.isExceededBy(most, own.get(group)) ? most : 0;
+          LackingEvents events =
+              LackingEvents.of(used.get(group), its).plusLate(unseen).accepting(accepted);
+          return events.exceed(tolerance) ? events.lacking() : 0;
         })
         .map(names -> "%s more than that of their own events: %s.".formatted(finding, names));
   }

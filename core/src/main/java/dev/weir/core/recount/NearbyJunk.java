@@ -1,6 +1,5 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.job.Tolerance;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -23,8 +22,7 @@ final class NearbyJunk {
     inHand = panes.computeIfAbsent(startMs, any -> new Pane());
   }
 
-  void addJunk() {
-    inHand.junk++;
+  void addJunk(int events) { inHand.junk += events;
   }
 
   void add(EventTiming valid) {
@@ -47,7 +45,7 @@ final class NearbyJunk {
     long steady =
         sum(
             pane -> {
-              double inOtherPanes = Tolerance.shareOf(junk - pane.junk, elsewhere - pane.elsewhere);
+              double inOtherPanes = LackingEvents.shareOf(junk - pane.junk, elsewhere - pane.elsewhere);
               double expected = Math.min(tolerance, inOtherPanes) * (double) pane.elsewhere;
               return Math.min(pane.junk, (long) Math.ceil(withChance(expected)));
             });

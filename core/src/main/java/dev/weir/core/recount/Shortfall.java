@@ -48,9 +48,5 @@ public record Shortfall(
     return (explanation + " " + remedy).strip();
   }
 
-  double shareOf(long all) {
-    return events == UNKNOWN
-        ? Double.POSITIVE_INFINITY
-        : events / Math.max(1.0, (double) Math.max(all, events));
-  }
+  
 }

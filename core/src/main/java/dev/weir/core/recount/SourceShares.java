@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import java.util.Collection;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
@@ -32,17 +33,8 @@ final class SourceShares {
     long invalid;
     long late;
 
-    long unused(ShortfallCause cause, double tolerance) {
-      return switch (cause) {
-        case INVALID_INPUT -> invalid + nearby.ownEvents(tolerance);
-        case LATE_INPUT -> late;
-        default -> 0;
-      };
-    }
-
-    double shareOf(long unused, long inDoubt) {
-      double selected = Math.max(1.0, (double) (used + invalid + late));
-      return unused / selected + inDoubt / Math.max(selected, (double) read);
+    LackingEvents lacking(double tolerance) {
+      return new LackingEvents(used, invalid + nearby.ownEvents(tolerance), late);
     }
   }
 
@@ -93,12 +85,12 @@ final class SourceShares {
   }
 
   /** An invalid event that may be the query's own. */
-  void addInvalid(InvalidTiming timing) {
+  void addInvalid(InvalidTiming timing, int events) {
     for (Counts counts : ofSource) {
       if (timing == InvalidTiming.OWN) {
-        counts.invalid++;
+        counts.invalid += events;
       } else {
-        counts.nearby.addJunk();
+        counts.nearby.addJunk(events);
       }
     }
   }
@@ -121,26 +113,15 @@ final class SourceShares {
                 && (aggregate.kind() != Aggregate.Kind.SUM || event.number(field) != 0)));
   }
 
-  /**
-   * Takes the counts that results give.
-   *
-   * @param fewestEvents how many at least were used for a sum
-   * @param usesTheRest whether every event that is not counted as unused was used
-   */
-  void addCounted(
-      Function<String, SubsetCounts> ofSubset,
-      ToLongFunction<Aggregate> fewestEvents,
-      boolean usesTheRest) {
+  /** Takes the counts that results give. Those are of events, which took at least so many records. */
+  void addCounted(Function<String, LackingEvents> ofSubset, int mostItems) {
     bySubset.forEach(
         (subset, counts) -> {
-          SubsetCounts more = ofSubset.apply(subset.name());
-          long fewest = counts.own.stream().mapToLong(fewestEvents).max().orElse(0);
-          counts.read += more.events();
+          LackingEvents more = ofSubset.apply(subset.name());
+          counts.read += (more.used() + more.invalid()) / mostItems;
+          counts.used += more.used();
           counts.invalid += more.invalid();
-          counts.late += more.lateOrWild();
-          counts.used +=
-              Math.max(
-                  fewest, usesTheRest ? more.events() - more.invalid() - more.lateOrWild() : 0);
+          counts.late += more.late();
         });
   }
 
@@ -163,25 +144,24 @@ final class SourceShares {
         });
   }
 
-  /** Describes a subset of whose events some shortfalls are more than a share. */
-  Optional<String> beyond(double tolerance, List<Shortfall> shortfalls) {
+  /**
+   * Describes a subset that lacks more than the tolerance.
+   *
+   * @param unseen the events of any source that may have been late
+   */
+  Optional<String> beyond(
+      double tolerance, Collection<ShortfallCause> accepted, List<Shortfall> open, long unseen) {
     for (var each : bySubset.entrySet()) {
       SourceSubset subset = each.getKey();
       Counts counts = each.getValue();
-      long unused =
-          shortfalls.stream()
-              .map(Shortfall::cause)
-              .distinct()
-              .mapToLong(cause -> counts.unused(cause, tolerance))
-              .sum();
-      long inDoubt =
-          shortfalls.stream().mapToLong(its -> its.doubt().mostOf(subset.sources())).sum();
-      if (counts.shareOf(unused, inDoubt) > tolerance) {
+      long inDoubt = open.stream().mapToLong(its -> its.doubt().mostOf(subset.sources())).sum();
+      LackingEvents events = counts.lacking(tolerance).plusLate(unseen).accepting(accepted);
+      if (events.plusDoubt(inDoubt, counts.read).exceed(tolerance)) {
         return Optional.of(
             "%d of them are of %s, on which alone some columns rest, beside %d that are used."
-                .formatted(unused + inDoubt, subset.name().replace(",", " and "), counts.used));
+                .formatted(events.lacking() + inDoubt, subset.name().replace(",", " and "), counts.used));
       }
     }
-    return Optional.empty();
+return Optional.empty();
   }
 }

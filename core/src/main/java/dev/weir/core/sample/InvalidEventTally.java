@@ -33,6 +33,7 @@ final class InvalidEventTally {
   // Shard 0 gives these for all shards.
   private final InvalidOwnerTally[] owners;
   private long tombstones;
+private long furtherItems;
 
   InvalidEventTally(CompiledJob compiled, int shards) {
     this.compiled = compiled;
@@ -58,14 +59,16 @@ final class InvalidEventTally {
     for (InvalidOwnerTally each : owners) {
       each.clear();
     }
-    tombstones = 0;
+    tombstones = furtherItems = 0;
   }
 
   void addTombstones(long count) {
     tombstones += count;
   }
 
-  /** Such an event may be of any group, so only the count of all shards has it. */
+  void addFurtherItems(long count) { furtherItems += count; }
+
+/** Such an event may be of any group, so only the count of all shards has it. */
   void noteIfUnreadable(String reason) {
     if (compiled.allowsForUnreadable() && Decoder.isUnreadable(reason)) {
       unreadable++;
@@ -75,6 +78,7 @@ final class InvalidEventTally {
   /** Takes an event whose decode gave a reason. One that belongs to no group is shard 0's. */
   void add(int shard, EventJudge judged, double keep, int partition, boolean isInRange) {
     seenByShard[shard]++;
+double events = judged.weight() / keep;
     int source = compiled.job().sourceOf(partition);
 
     for (int rule = 0; rule < rules; rule++) {
@@ -82,13 +86,13 @@ final class InvalidEventTally {
         int at = shard * rules + rule;
         for (InvalidOwnerTally each : owners) {
           if (each.rule == rule) {
-            each.add(judged.event(), judged.key(), keep);
+            each.add(judged.event(), judged.key(), events);
           }
         }
         seen[at]++;
-        estimates[at] += 1 / keep;
+        estimates[at] += events;
         if (isInRange) {
-          inOpenRanges.computeIfAbsent(partition, newSums)[at] += 1 / keep;
+          inOpenRanges.computeIfAbsent(partition, newSums)[at] += events;
         }
       }
     }
@@ -111,7 +115,7 @@ final class InvalidEventTally {
     for (InvalidOwnerTally each : owners) {
       byQuery.put(each.query, each.owners());
     }
-    return counts.plus(new InvalidEvents(0, 0, byQuery, tombstones));
+    return counts.plus(new InvalidEvents(0, 0, byQuery, tombstones, furtherItems));
   }
 
   private InvalidEvents countsOf(int shard) {

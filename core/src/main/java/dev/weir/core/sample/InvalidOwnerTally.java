@@ -35,14 +35,15 @@ final class InvalidOwnerTally {
     owner = new InvalidEventOwner(compiled.job(), query);
   }
 
-  void add(Event event, Event key, double keep) {
+  /** Takes one that stands for so many. */
+void add(Event event, Event key, double weight) {
     owner.take(event, key);
     if (!owner.mayBeSelected()) {
-      unselected += 1 / keep;
+      unselected += weight;
     } else if (owner.hasGroup()) {
       int number = numbers.add(hash.putLong(0, owner.groupHash()).array(), 0, Long.BYTES);
       events = FlatArrays.reserve(events, number + 1);
-      events[number] += 1 / keep;
+      events[number] += weight;
       if (number == groups.size()) {
         groups.add(owner.group());
         if (groups.size() == MOST_RECENT || UnusedByGroup.isTooLong(groups.get(number))) {

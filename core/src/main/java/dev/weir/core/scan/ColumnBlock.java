@@ -36,7 +36,8 @@ public final class ColumnBlock {
   private final boolean[] isRejoined = new boolean[MOST_ROWS];
 
   // By row, for those that have a reason.
-  private final boolean[] hasKey = new boolean[MOST_ROWS];
+  private final int[] weights = new int[MOST_ROWS];
+private final boolean[] hasKey = new boolean[MOST_ROWS];
   private final boolean[] isInNoStratum = new boolean[MOST_ROWS];
   private final Event[] marks = new Event[MOST_ROWS];
   private final Verdict[] verdicts;
@@ -94,6 +95,7 @@ public final class ColumnBlock {
     }
     hasReasons = true;
     reasons[row] = judged.reason();
+weights[row] = judged.weight();
     isInNoStratum[row] = judged.isInNoStratum();
     hasKey[row] = judged.key() != null;
     if (hasKey[row]) {
@@ -164,6 +166,11 @@ public final class ColumnBlock {
   /** Why a row is invalid for some query, or null if it is valid for all. */
   public String reason(int row) {
     return reasons[row];
+  }
+
+  /** As {@link EventJudge#weight}, for a row that has a reason. */
+  public int weight(int row) {
+    return weights[row];
   }
 
   public Verdict verdict(int rule, int row) {

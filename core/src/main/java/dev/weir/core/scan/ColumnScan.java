@@ -89,7 +89,7 @@ public final class ColumnScan {
     judge = new EventJudge(compiled, decoder);
     block = new ColumnBlock(compiled);
     key = new Event(job.fields().size());
-    items = job.hasItems() ? new ItemEvents() : null;
+    items = job.hasItems() ? new ItemEvents(job) : null;
     gathers =
         rejoin == null
             && job.encodings().stream().allMatch(encoding -> encoding.registry().isEmpty())
@@ -177,6 +177,11 @@ public final class ColumnScan {
   /** The events of an open batch of the source in hand, with at most so many items in a block. */
   public EventBatch.Events eventsIn(EventBatch.Events records, int mostItems) {
     return job.hasItems(source) ? items.begin(records, decoder.splitter(), mostItems) : records;
+  }
+
+  /** How many events the records have held besides their first, since it was last asked. */
+  public long takeFurtherItems() {
+    return items == null ? 0 : items.takeFurtherItems();
   }
 
   /** The buffer is about to be reused, and the next batch may be a long way off. */

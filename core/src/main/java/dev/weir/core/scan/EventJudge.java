@@ -1,5 +1,6 @@
 package dev.weir.core.scan;
 
+import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
@@ -33,6 +34,7 @@ public final class EventJudge {
   private final Event shortKey;
   private final Event[] viewByRule;
   private String reason;
+private int weight;
   private boolean hasShortKey;
   private Event key;
 
@@ -65,6 +67,7 @@ public final class EventJudge {
       return true;
     }
     reason = problem;
+weight = ItemSplitter.eventsOf(at.itemNote());
     hasShortKey = keyGivesStratum && decoder.readShortKey(at, shortKey);
     if (!event.hasBadFields()) {
       event.clear();
@@ -119,6 +122,11 @@ public final class EventJudge {
   /** Why it is invalid for some query, or null if it is valid for all. */
   public String reason() {
     return reason;
+  }
+
+  /** Of an event that has a reason: how many it stands for, which is more than 1 only for a record. */
+  public int weight() {
+    return weight;
   }
 
   /** Of an event that has a reason: the fields of its key, whole or short, or null. */

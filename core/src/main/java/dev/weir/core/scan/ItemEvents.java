@@ -1,5 +1,13 @@
 package dev.weir.core.scan;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import dev.weir.core.job.Job;
 import static dev.weir.core.scan.EventBlock.MOST_EVENTS;
 
 import dev.weir.core.job.Decoder;
@@ -19,7 +27,14 @@ final class ItemEvents implements EventBatch.Events {
   /** A decoder's padding, and room for it to use whole vectors to the end. */
   private static final int SPARE_BYTES = Decoder.PADDING + 1024;
 
-  private static final ItemSplitter.Note NO_VALUE = new ItemSplitter.Refused("no value");
+  /** With no more items than this, no record can repeat too much. */
+  private static final int FEW_ITEMS = 32;
+
+  /** The headers that the job reads. */
+  private final List<byte[]> headerNames;
+
+  /** For a record that could not be unpacked. */
+  private final ItemSplitter.Refused noValue;
 
   private EventBatch.Events records;
   private ItemSplitter splitter;
@@ -31,7 +46,11 @@ final class ItemEvents implements EventBatch.Events {
   private int nextRecord;
   private int itemCount;
   private int nextItem;
-  private boolean isDamaged;
+  
+/** Null unless the record is invalid for a reason that its splitter cannot see. */
+private ItemSplitter.Refused refused;
+
+private long furtherItems;
   private int emptyRecords;
 
   // The stretch of items.
@@ -42,6 +61,29 @@ final class ItemEvents implements EventBatch.Events {
   private final ItemSplitter.Note[] notes = new ItemSplitter.Note[MOST_EVENTS];
   private int size;
   private int index;
+
+  // The headers of one record that have been asked for, since a record may have very many.
+  private final Map<ByteBuffer, Optional<byte[]>> headers = new HashMap<>();
+  private long offsetOfHeaders;
+
+  ItemEvents(Job job) {
+    headerNames =
+        Stream.concat(
+                job.fields().stream(),
+                job.sources().list().stream().flatMap(source -> source.fields().stream()))
+            .flatMap(field -> field.reading().header().stream())
+            .distinct()
+            .map(name -> name.getBytes(UTF_8))
+            .toList();
+    noValue = new ItemSplitter.Refused("no value", job.mostItems());
+  }
+
+  /** See {@link ColumnScan#takeFurtherItems}. */
+  long takeFurtherItems() {
+    long taken = furtherItems;
+    furtherItems = 0;
+    return taken;
+  }
 
   /**
    * Starts on a batch.
@@ -54,7 +96,8 @@ final class ItemEvents implements EventBatch.Events {
     this.splitter = splitter;
     this.mostInStretch = mostInStretch;
     recordCount = nextRecord = itemCount = nextItem = emptyRecords = size = 0;
-    return this;
+headers.clear();
+ return this;
   }
 
   @Override
@@ -106,19 +149,38 @@ final class ItemEvents implements EventBatch.Events {
   private void splitRecord() {
     int length = unpacked.valueLengths[nextRecord];
     records.moveTo(unpacked, nextRecord);
-    isDamaged = length <= 0 && !records.hasEmptyValue();
+    refused = length <= 0 && !records.hasEmptyValue() ? noValue : null;
     itemCount =
-        isDamaged ? 1 : splitter.split(records.buffer(), unpacked.valueStarts[nextRecord], length);
-    emptyRecords += itemCount == 0 ? 1 : 0;
+        refused != null ? 1 : splitter.split(records.buffer(), unpacked.valueStarts[nextRecord], length);
+    if (itemCount > FEW_ITEMS && itemCount * sharedBytes() > ItemSplitter.MOST_REPEATED_BYTES) {
+      refused = ItemSplitter.Refused.ofRepeats(itemCount);
+      itemCount = 1;
+    }
+    if (itemCount == 0) {
+      emptyRecords++;
+    } else {
+      ItemSplitter.Note first = refused != null ? refused : splitter.noteOf(0);
+      furtherItems += itemCount * ItemSplitter.eventsOf(first) - 1;
+    }
     nextItem = 0;
     nextRecord++;
+  }
+
+  /** Of the key and the headers that every item of the record in hand has. */
+  private long sharedBytes() {
+    long bytes = unpacked.keyLengths[nextRecord];
+    for (byte[] name : headerNames) {
+      byte[] value = header(name);
+      bytes += value == null ? 0 : value.length;
+    }
+    return bytes;
   }
 
   /** Gives where the item ends. A record's key is copied once for each stretch. */
   private int copyItem(int at) {
     int record = nextRecord - 1;
     int keyLength = unpacked.keyLengths[record];
-    int length = isDamaged ? 0 : splitter.lengthOf(nextItem);
+    int length = refused != null ? 0 : splitter.lengthOf(nextItem);
     boolean hasKey = size > 0 && recordOf[size - 1] == record;
     int start = hasKey ? at : at + keyLength;
     if (start + length + SPARE_BYTES > buffer.length) {
@@ -127,11 +189,11 @@ final class ItemEvents implements EventBatch.Events {
     if (!hasKey && keyLength > 0) {
       System.arraycopy(records.buffer(), unpacked.keyStarts[record], buffer, at, keyLength);
     }
-    if (!isDamaged) {
+    if (refused == null) {
       splitter.write(nextItem, buffer, start);
     }
     places.set(size, hasKey ? places.keyStarts[size - 1] : at, keyLength, start, length);
-    notes[size] = isDamaged ? NO_VALUE : splitter.noteOf(nextItem);
+    notes[size] = refused != null ? refused : splitter.noteOf(nextItem);
     recordOf[size] = record;
     numbers[size++] = nextItem++;
     return start + length;
@@ -140,6 +202,7 @@ final class ItemEvents implements EventBatch.Events {
   /** An item may be huge, and the next batch a long way off. */
   private void letGo() {
     Arrays.fill(notes, null);
+headers.clear();
     buffer = buffer.length > 2 * FULL_BYTES + SPARE_BYTES ? new byte[0] : buffer;
   }
 
@@ -190,7 +253,13 @@ final class ItemEvents implements EventBatch.Events {
 
   @Override
   public byte[] header(byte[] name) {
-    return records.header(name);
+    if (offsetOfHeaders != records.offset()) {
+      offsetOfHeaders = records.offset();
+      headers.clear();
+    }
+    return headers
+        .computeIfAbsent(ByteBuffer.wrap(name), any -> Optional.ofNullable(records.header(name)))
+        .orElse(null);
   }
 
   @Override

@@ -67,7 +67,7 @@ record LateEventSearch(
             .sum();
     if (deleted > 0) {
       String why = "%d later records are deleted".formatted(deleted);
-      bill.note(Shortfall.ofUnseenInput(deleted, why).withRemedy(""));
+      bill.note(Shortfall.ofUnseenInput(deleted * bill.mostItems(), why).withRemedy(""));
     }
   }
 
@@ -88,8 +88,7 @@ record LateEventSearch(
       if (absent.get() > 0) {
         bill.note(
             new Shortfall(
-                ShortfallCause.LATE_INPUT,
-                absent.get(),
+                ShortfallCause.LATE_INPUT, absent.get() * bill.mostItems(),
                 "Up to %d other records are compacted away, and may have been late events of this time."
                     .formatted(absent.get())));
       }

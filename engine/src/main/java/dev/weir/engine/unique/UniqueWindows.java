@@ -199,9 +199,8 @@ public final class UniqueWindows implements AutoCloseable {
                     false,
                     new PartitionWindowOffsets(part.from, part.to, true),
                     false)));
-    InvalidEvents invalid = added.invalid();
-    long tombstones = invalid.tombstones() - copies.countIn(windowMs);
-    if (tombstones < 0) {
+    InvalidEvents invalid = added.invalid().without(copies.countIn(windowMs), 0);
+ if (invalid.tombstones() < 0) {
       throw new KafkaException("Some copies were not dropped from the window at " + windowMs);
     }
     WindowEdges edges =
@@ -212,9 +211,7 @@ public final class UniqueWindows implements AutoCloseable {
     }
     Result result =
         added
-            .withInvalid(
-                new InvalidEvents(
-                    invalid.seen(), invalid.unreadable(), invalid.byQuery(), tombstones))
+            .withInvalid(invalid)
             .withEdges(edges)
             .withStragglers(copies.known().stragglers(windowMs, used));
     return copies.isComplete(windowMs) ? result : result.withUncountedLoss();

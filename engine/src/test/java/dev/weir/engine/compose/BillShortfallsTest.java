@@ -1,5 +1,7 @@
 package dev.weir.engine.compose;
 
+import dev.weir.core.recount.LackingEvents;
+import dev.weir.core.job.RecordLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -57,13 +59,14 @@ class BillShortfallsTest {
     String sql = "SELECT shop, COUNT(*) AS n FROM orders GROUP BY %s, shop".formatted(TUMBLE);
     Job job = OrderStream.job(sql, true);
     var totals = new ExactTotals(new CompiledJob(job), job.query("q").stated(), Decoders.of(job));
-    var count = List.of(Aggregate.count(Condition.ALWAYS));
-    totals.addSums(List.of("large"), count, new double[] {1e6}, Map.of());
-    totals.countEvents(1_000_000, 1_000_000, 0, 0, any -> 0, any -> null);
+    var limits = RecordLimits.of(job, job.query("q"));
+var count = List.of(Aggregate.count(Condition.ALWAYS));
+    totals.addSums(List.of("large"), count, new double[] {1e6}, Map.of(), limits);
+    totals.countEvents(1_000_000, 0, new LackingEvents(1_000_000, 0, 0), any -> null);
     totals.note(Shortfall.ofUnseenInput(20, "later input was never read"));
     new BillShortfalls(List.of(totals)).requireWithin(0.001, List.of());
 
-    totals.addSums(List.of("small"), count, new double[] {20}, Map.of());
+    totals.addSums(List.of("small"), count, new double[] {20}, Map.of(), limits);
     var shortfalls = new BillShortfalls(List.of(totals));
 
     assertThatThrownBy(() -> shortfalls.requireWithin(0.001, List.of()))

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.arrival.edge.CutDoubt;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.job.Aggregate;
@@ -67,6 +68,7 @@ public final class ExactSums {
   private final List<Version> versions = new ArrayList<>();
   private final List<Stretch> covered = new ArrayList<>();
   private final Stretch range;
+private final RecordLimits limits;
   private final List<Aggregate> aggregates;
 
   /** The aggregates are those of this version of the query. */
@@ -76,6 +78,7 @@ public final class ExactSums {
     this.aggregates = aggregates;
     lineage = store.catalog().lineage(query);
     QueryResultHistory asked = store.catalog().history(query);
+limits = lineage.limits(asked, range.fromMs, range.toMs);
     for (QueryResultHistory history : lineage.versions()) {
       int[] slots = aggregates.stream().mapToInt(each -> slotIn(history, asked, each)).toArray();
       if (slots.length > 0 && IntStream.of(slots).allMatch(slot -> slot >= 0)) {
@@ -139,6 +142,11 @@ public final class ExactSums {
     RangeCover.Plan plan = version.history.cover().plan(own.fromMs, own.toMs);
     version.wholes.addAll(plan.wholes());
     version.windows.addAll(plan.windows());
+  }
+
+  /** The loosest of the versions in the range. */
+  public RecordLimits limits() {
+    return limits;
   }
 
   /** The windows that it adds up, in order. */

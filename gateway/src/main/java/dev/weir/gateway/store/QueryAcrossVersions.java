@@ -320,7 +320,7 @@ final class QueryAcrossVersions {
   }
 
   /** The loosest limits of the versions that read a range's input, in the fields of one. */
-  private RecordLimits limits(QueryResultHistory as, long fromMs, long toMs) {
+  RecordLimits limits(QueryResultHistory as, long fromMs, long toMs) {
     return versions.stream()
         .filter(each -> each.firstPositionMs() < toMs && fromMs < feedsUntilMs(each))
         .map(each -> each.limitsAs(as))

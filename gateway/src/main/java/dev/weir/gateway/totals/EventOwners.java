@@ -8,7 +8,7 @@ import dev.weir.engine.result.ShardWindowRecord;
 import java.util.Objects;
 
 /**
- * Whose some windows' events were, which decides whether their {@link UnusedEvents} are too many.
+ * How many of a range's events belong to a query. Its {@link UnusedEvents} are judged as a share of these.
  *
  * @param own the query's own events, used or not, or a lower limit on them
  * @param unselected the invalid events that are known to fail the query's WHERE
@@ -28,7 +28,7 @@ public record EventOwners(
 
   static EventOwners of(ShardWindowRecord window) {
     return new EventOwners(
-        window.events() - window.tombstones(),
+        window.events() - window.tombstones() - window.eventsDuplicate() + window.furtherItems(),
         window.eventsInvalidUnselected(),
         Math.min(countedMissing(window), window.eventsLateError()),
         window.unusedByGroup().counts(),
@@ -49,10 +49,9 @@ public record EventOwners(
   }
 
   EventOwners withOwn(long events) {
-    return new EventOwners(events, unselected, unread, byGroup);
-  }
+    return new EventOwners(events, unselected, unread, byGroup, nearby); }
 
-  EventOwners listingAtMost(int groups) {
+EventOwners listingAtMost(int groups) {
     return new EventOwners(
         own,
         unselected,

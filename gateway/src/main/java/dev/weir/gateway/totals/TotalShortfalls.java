@@ -1,12 +1,13 @@
 package dev.weir.gateway.totals;
 
+import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.SourceSubset;
-import dev.weir.core.job.Tolerance;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.sample.UnusedByGroup.Counts;
@@ -22,31 +23,33 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Holds one query's totals to the job's {@link Tolerance}, and widens those that are past it. */
+/** Holds one query's totals to the job's tolerance, by {@link LackingEvents}, and widens those that are past it. */
 final class TotalShortfalls {
   private final TotalsRules rules;
-  private final Tolerance tolerance;
+  private final double tolerance;
   private final List<Optional<SourceSubset>> subsetOfSlot;
 
   /** Whether an invalid event may be in a count all the same, by its key. */
   private final boolean countsInvalid;
 
-  private final boolean ownsEveryEvent;
+  private final boolean takesEveryEvent;
+private final boolean ownsEveryEvent;
 
   TotalShortfalls(TotalsRules rules) {
     this.rules = rules;
     Job job = rules.job();
-    tolerance = new Tolerance(job.tolerance());
+    tolerance = job.tolerance();
     subsetOfSlot =
         IntStream.range(0, rules.slots())
             .mapToObj(slot -> SourceSubset.of(job, rules.query(), rules.measure(slot).numerator()))
             .toList();
     countsInvalid = !job.keyFields().isEmpty() && !rules.query().isInEventTime();
-    // Older results count tombstones as events, so a COUNT(*) is the better guide there.
+    // Older results count tombstones as events, and those in event time count what came during a
+    // window, whichever window it is of. So a COUNT(*) is the better guide there.
+    boolean countsOthers = job.has(JobTrait.UNUSED_IN_TOTAL) || rules.query().isInEventTime();
+    takesEveryEvent = job.takesEveryEvent(rules.query());
     ownsEveryEvent =
-        job.takesEveryEvent(rules.query())
-            && (!job.has(JobTrait.UNUSED_IN_TOTAL)
-                || rules.slotOf(Aggregate.count(Condition.ALWAYS)) < 0);
+        takesEveryEvent && (!countsOthers || rules.slotOf(Aggregate.count(Condition.ALWAYS)) < 0);
   }
 
   /** Results do not say how many events passed a WHERE, but sums of such sizes take so many. */
@@ -55,38 +58,40 @@ final class TotalShortfalls {
       return events;
     }
     UnusedEvents unused = events.unused();
-    long used =
-        fewestEvents(
+    double[] sizes =
+        rules.bySlot(
             slot ->
                 IntStream.range(0, rows.size())
                     .mapToDouble(row -> Math.abs(rules.estimateOf(rows, row, slot)))
                     .filter(Double::isFinite)
                     .sum());
-    return events.with(
-        unused
-            .owners()
-            .withOwn(
-                used
-                    + uncounted(
-                        new Counts(
-                            unused.invalid() - unused.owners().unselected(),
-                            unused.late(),
-                            unused.wild()))));
+    Map<String, SubsetCounts> bySource = new HashMap<>(unused.bySource());
+    for (SourceSubset subset : takesEveryEvent ? List.<SourceSubset>of() : rules.subsets()) {
+      IntToDoubleFunction own =
+          slot -> subsetOfSlot.get(slot).filter(subset::contains).isPresent() ? sizes[slot] : 0;
+      bySource.computeIfPresent(
+          subset.name(),
+          (name, its) ->
+              new SubsetCounts(
+                  fewestUsed(own, its.invalid()) + its.unused(), its.invalid(), its.late(), its.wild()));
+    }
+    long invalid = unused.invalid() - unused.owners().unselected();
+    long own = fewestUsed(slot -> sizes[slot], invalid) + invalid + unused.late() + unused.wild();
+    return events.with(unused.with(bySource).with(unused.owners().withOwn(own)));
   }
 
-  private long fewestEvents(IntToDoubleFunction unitsOfSlot) {
-    return IntStream.range(0, rules.slots())
-        .mapToLong(
-            slot ->
-                rules
-                    .job()
-                    .fewestEvents(rules.measure(slot).numerator(), unitsOfSlot.applyAsDouble(slot)))
-        .max()
-        .orElse(0);
-  }
-
-  private long uncounted(Counts unused) {
-    return unused.all() - (countsInvalid ? unused.invalid() : 0);
+  /** It may be negative for one shard, since shard 0 has the invalid events that name no group. */
+  private long fewestUsed(IntToDoubleFunction unitsOfSlot, long invalid) {
+    long inSums =
+        IntStream.range(0, rules.slots())
+            .mapToLong(
+                slot ->
+                    rules
+                        .limits()
+                        .fewestEvents(rules.measure(slot).numerator(), unitsOfSlot.applyAsDouble(slot)))
+            .max()
+            .orElse(0);
+    return inSums - (countsInvalid ? invalid : 0);
   }
 
   /** For the totals of the groups that pass a filter, kept apart by some of their positions. */
@@ -111,7 +116,7 @@ final class TotalShortfalls {
     private OfTotals(UnusedEvents unused, GroupFilter filter, int[] by) {
       this.filter = filter;
       shown = filter.hidesUnlisted() ? unused.roundedUp() : unused;
-      ofQuery = unused.causes(tolerance.share());
+      ofQuery = unused.causes(tolerance);
       UnusedByGroup byGroup = unused.owners().byGroup();
       byGroup
           .listed()
@@ -161,10 +166,8 @@ final class TotalShortfalls {
       boolean isOfAllGroups = key.size() == 0 && filter.restrictedPositions() == 0;
       if (isOfAllGroups
           || lacking.all() == 0
-          || !tolerance.isExceededBy(
-              lacking.all(),
-              fewestEvents(slot -> BoundAccumulator.estimate(judged, slot)) + uncounted(lacking))) {
-        return List.of();
+          || !LackingEvents.of(fewestUsed(slot -> BoundAccumulator.estimate(judged, slot), lacking.invalid()), lacking).exceed(tolerance)) {
+return List.of();
       }
       widen(
           sums,
@@ -190,8 +193,10 @@ final class TotalShortfalls {
     private long mostLacked(int slot) {
       return subsetOfSlot
           .get(slot)
-          .map(subset -> shown.mostOf(subset.name()).unused())
-          .orElse(shown.ofAllSources().unused() + shown.lateError());
-    }
+          .map(subset -> shown.mostCounted(subset.name()))
+          .orElse(shown.mostCounted())
+          .plusLate(shown.owners().unread())
+          .lacking();
+}
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.gateway.totals;
 
+import java.util.function.ToDoubleFunction;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.SubsetCounts;
@@ -99,8 +101,14 @@ public record UnusedEvents(
     return bySource.getOrDefault(subset, SubsetCounts.ofAnySource(invalid, late, wild));
   }
 
-  public SubsetCounts ofAllSources() {
-    return new SubsetCounts(owners.own(), ownInvalid(), late + owners.unread(), wild);
+  /** Those that somebody has counted, among all of the query's own. */
+  public LackingEvents counted() {
+    return LackingEvents.among(owners.own(), ownInvalid(), late + wild);
+  }
+
+  /** The same for a subset. */
+  public LackingEvents counted(String subset) {
+    return countsOf(subset).lacking();
   }
 
   /** The invalid events that may pass the query's WHERE. */
@@ -112,12 +120,15 @@ public record UnusedEvents(
     return new UnusedEvents(all, invalid, late, wild, lateError, bySource, others, unsampled);
   }
 
-  /** The most that a subset may have lost. Sampled late events may be of any source. */
-  public SubsetCounts mostOf(String subset) {
-    SubsetCounts own = countsOf(subset);
-    return lateError + owners.unread() == 0
-        ? own
-        : new SubsetCounts(own.events(), own.invalid(), late + lateError + owners.unread(), wild);
+  /** The most that the query may have lost. */
+  public LackingEvents mostCounted() {
+    return counted().plusLate(lateError);
+  }
+
+  /** The same for a subset. Sampled late events may be of any source. */
+  public LackingEvents mostCounted(String subset) {
+    LackingEvents own = counted(subset);
+    return lateError == 0 ? own : new LackingEvents(own.used(), own.invalid(), late + wild + lateError);
   }
 
   UnusedEvents with(Map<String, SubsetCounts> subsets) {
@@ -262,24 +273,30 @@ public record UnusedEvents(
 
   /** Of all events, or of the subset that has lost a larger share. */
   public double share() {
-    return worstSubset().map(this::shareOf).orElse(ofAllSources().share());
+    return worst().share();
+  }
+
+  private LackingEvents worst() {
+    return withUnread(worstSubset().map(this::counted).orElse(counted()));
   }
 
   /** The subset that has lost the largest share, if that is more than the share of all events. */
   public Optional<String> worstSubset() {
+    ToDoubleFunction<String> share = subset -> withUnread(counted(subset)).share();
     return bySource.keySet().stream()
         .sorted()
-        .filter(subset -> shareOf(subset) > ofAllSources().share())
-        .max(Comparator.comparingDouble(this::shareOf));
+        .filter(subset -> share.applyAsDouble(subset) > withUnread(counted()).share())
+        .max(Comparator.comparingDouble(share));
   }
 
-  private double shareOf(String subset) {
-    return countsOf(subset).plus(new SubsetCounts(0, 0, owners.unread(), 0)).share();
+  /** Unread events may be late ones of any source. */
+  private LackingEvents withUnread(LackingEvents counted) {
+    return counted.plusLate(owners.unread());
   }
 
   /** Why a total that lacks these is degraded. Empty if they are within the tolerance. */
   public List<ShortfallCause> causes(double tolerance) {
-    if (share() <= tolerance) {
+    if (!worst().exceed(tolerance)) {
       return List.of();
     }
     List<ShortfallCause> causes = new ArrayList<>();

@@ -93,7 +93,7 @@ public record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, l
   }
 
   public WindowEvents readBySource(WireReader in) {
-    return new WindowEvents(missing, unused.with(SubsetCounts.readAll(in)), lateFromMs, lateToMs);
+    return with(unused.with(SubsetCounts.readAll(in)));
   }
 
   public WindowEvents readUnused(WireReader in) {
@@ -119,7 +119,9 @@ public record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, l
     return with(unused.owners().listingAtMost(groups));
   }
 
-  WindowEvents with(EventOwners owners) {
-    return new WindowEvents(missing, unused.with(owners), lateFromMs, lateToMs);
+  WindowEvents with(UnusedEvents others) { return new WindowEvents(missing, others, lateFromMs, lateToMs); }
+
+private WindowEvents with(EventOwners owners) {
+    return with(unused.with(owners));
   }
 }

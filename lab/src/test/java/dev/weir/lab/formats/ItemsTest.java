@@ -1,5 +1,7 @@
 package dev.weir.lab.formats;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.weir.core.sample.InvalidEvents;
 import static dev.weir.lab.formats.BidResponses.MAX_ITEMS;
 import static dev.weir.lab.formats.BidResponses.MAX_PRICE;
 import static java.nio.charset.StandardCharsets.UTF_16;
@@ -232,7 +234,9 @@ class ItemsTest {
       }
       ExactTotals bill = billOf(job, job.queries().get(0), values);
       assertThat(firstMeasure(bill)).as("round %d", round).isEqualTo(truth);
-      assertThat(bill.invalid()).as("round %d", round).isEqualTo(invalid);
+      InvalidEvents.Count found = resultOf(job, values, null).invalidIn(job.queries().get(0));
+assertThat(found.seen()).as("round %d", round).isEqualTo(invalid);
+assertThat(found.rounded()).as("round %d", round).isEqualTo(bill.invalid());
     }
   }
 
@@ -651,5 +655,73 @@ class ItemsTest {
     assertThatThrownBy(() -> job(text, "v, COUNT(*) AS n | v"))
         .isInstanceOf(SetupException.class)
         .hasMessageContaining(remedy);
+  }
+
+
+  private static boolean isRefused(ExactTotals bill) {
+    try {
+      new BillShortfalls(List.of(bill)).requireWithin(0.001, List.of());
+      return false;
+    } catch (SetupException refused) {
+      return true;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRecordThatCannotBeUsedWeighsAsAllItsItems(BidResponses form) {
+    Job job = job(form.source(), BY_CAMPAIGN);
+    Query query = job.queries().get(0);
+    for (int items : new int[] {MAX_ITEMS + 1, 500}) {
+      List<byte[]> values =
+          new ArrayList<>(Collections.nCopies(5000, form.write(ofBids(10, "c", 7))));
+      values.add(form.write(ofBids(items, "c", 7)));
+
+      Result result = resultOf(job, values, null);
+
+      assertThat(result.invalidIn(query).rounded()).isEqualTo(items);
+      assertThat(result.invalid().eventsIn(result.events())).isEqualTo(50_000 + items);
+      assertThat(isRefused(billOf(job, query, values))).isEqualTo(items == 500);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "LINES")
+  void soDoesOneThatIsCutShort(BidResponses form) {
+    Job job = job(form.source(), BY_CAMPAIGN);
+    byte[] whole = form.write(ofBids(MAX_ITEMS, "c", 7));
+    List<byte[]> values = new ArrayList<>(Collections.nCopies(5000, form.write(ofBids(1, "c", 7))));
+    values.add(Arrays.copyOf(whole, whole.length - 1));
+
+    ExactTotals bill = billOf(job, job.queries().get(0), values);
+
+    assertThat(bill.invalid()).isGreaterThanOrEqualTo(MAX_ITEMS);
+    assertThat(isRefused(bill)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a[0].v", "m.v", "m.x[1].v"})
+  void anItemRepeatsOnlyWhatFieldsReadOfItsRecord(String path) {
+    String many = String.join(",", Collections.nCopies(100_000, "1"));
+    String text =
+        "{'m':{'v':1,'big':[%s],'x':[[%s],{'w':[%s],'v':2}],'v':2},'a':[{'b':[%s],'v':2}]}"
+            .formatted(many, many, many, many);
+    String source = source("a[].b[]", path).replace("max_items: 3", "max_items: 100000");
+
+    assertThat(read(source, text.replace('\'', '"').getBytes(UTF_8))).isEqualTo("200000");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JSON", "AVRO", "PROTOBUF"})
+  void aRecordWhoseItemsShareTooMuchIsInvalid(BidResponses form) {
+    Job job =
+        job(form.source().replace("max_items: " + MAX_ITEMS, "max_items: 9000"), BY_CAMPAIGN);
+    Response usual = ofBids(9000, "c", 7);
+    String huge = "x".repeat(60_000);
+
+    resultOf(job, List.of(form.write(new Response(huge, usual.seats()))), null);
+    resultOf(job, List.of(form.write(usual)), huge);
+
+    assertThat(reasons).hasSize(2).allMatch(reason -> reason.contains("share over 512 MiB"));
   }
 }

@@ -22,10 +22,10 @@ public final class BinaryItemSplitter implements ItemSplitter {
   private final Each each;
   private final RecordReader reader;
   private final int members;
-  private final Refused tooMany;
+  private final String tooMany;
 
   /** For each list, from the outermost, why a record is invalid that has something else there. */
-  private final Refused[] ifNoList;
+  private final String[] ifNoList;
 
   /** By member, which item it takes of each of the lists that its path enters. */
   private final int[][] picks;
@@ -36,15 +36,20 @@ public final class BinaryItemSplitter implements ItemSplitter {
   private final List<Found> items = new ArrayList<>();
   private Refused refused;
 
+  // Of the record in hand: its items, whether or not they are kept, and the first fault in its lists.
+  private int count;
+  private String fault;
+  private long textBytes;
+
   public BinaryItemSplitter(Encoding encoding, List<Field> fields) {
     each = encoding.each().orElseThrow();
     reader = RecordReaderFactory.of(encoding, pathsToRead(each, fields));
     members = fields.size();
-    tooMany = new Refused(InvalidEventMessages.tooManyItems(each));
+    tooMany = InvalidEventMessages.tooManyItems(each);
     ifNoList =
         listsOf(each).stream()
-            .map(path -> new Refused(InvalidEventMessages.notOfKind(path, true)))
-            .toArray(Refused[]::new);
+            .map(path -> InvalidEventMessages.notOfKind(path, true))
+            .toArray(String[]::new);
     picks = fields.stream().map(field -> picksOf(fullPath(each, field))).toArray(int[][]::new);
     inHand = new Object[ifNoList.length + 1][];
   }
@@ -106,34 +111,53 @@ public final class BinaryItemSplitter implements ItemSplitter {
         LargeEvents.isLarge(length)
             ? LargeEvents.inTurn(() -> reader.read(buffer, start, length, values))
             : reader.read(buffer, start, length, values);
-    refused = problem == null ? null : new Refused(problem);
-    if (refused == null) {
-      visit(0, values);
-    }
-    // A schema that has lost the list must not pass for one whose lists are all empty.
-    if (refused == null && items.isEmpty() && !reader.declares(each.path())) {
-      refused = new Refused("its schema has no " + FieldPaths.spell(each.path()));
-    }
+    count = 0;
+    textBytes = 0;
+    fault = null;
+    visit(0, values);
     Arrays.fill(inHand, null);
-    return refused == null ? items.size() : 1;
+    refused = refusal(problem == null ? fault : problem, length);
+    return refused == null ? count : 1;
+  }
+
+  /** Null if there is none. */
+  private Refused refusal(String problem, int length) {
+    // A schema that has lost the list must not pass for one whose lists are all empty.
+    if (problem == null && count == 0 && !reader.declares(each.path())) {
+      problem = "its schema has no " + FieldPaths.spell(each.path());
+    }
+    if (problem != null) {
+      return new Refused(problem, Math.max(count, each.mostIn(length)));
+    } else if (count > each.maxItems()) {
+      return new Refused(tooMany, count);
+    }
+    return textBytes > MOST_REPEATED_BYTES ? Refused.ofRepeats(count) : null;
   }
 
   private void visit(int depth, Object[] values) {
     inHand[depth] = values;
     if (depth == ifNoList.length) {
-      refused = items.size() == each.maxItems() ? tooMany : null;
-      Object[] found = new Object[members];
-      Arrays.setAll(found, this::valueOf);
-      items.add(new Found(found));
+      if (++count <= each.maxItems()) {
+        keepItem();
+      }
       return;
     }
     ListedValues list = ListedValues.in(values);
-    if (list == null) {
-      refused = values[members + depth] == null ? null : ifNoList[depth];
+    if (list == null && values[members + depth] != null && fault == null) {
+      fault = ifNoList[depth];
     }
-    for (int i = 0; list != null && i < list.items.size() && refused == null; i++) {
+    for (int i = 0; list != null && i < list.items.size(); i++) {
       visit(depth + 1, list.items.get(i));
     }
+  }
+
+  private void keepItem() {
+    Object[] found = new Object[members];
+    for (int member = 0; member < members; member++) {
+      found[member] = valueOf(member);
+      textBytes += found[member] instanceof String text ? text.length() : 0;
+    }
+    items.add(new Found(found));
   }
 
   private Object valueOf(int member) {

@@ -18,7 +18,8 @@ public final class RegistryDecoder implements Decoder {
 
   private final SchemaCache schemas;
   private final Decoder values;
-  private final ItemSplitter splitter;
+  private final Encoding encoding;
+private final ItemSplitter splitter;
 
   /** Null if no verdicts are held. */
   private Set<Integer> unknown;
@@ -31,7 +32,8 @@ public final class RegistryDecoder implements Decoder {
 
   public RegistryDecoder(Encoding encoding, Decoder values) {
     schemas = SchemaCache.of(encoding);
-    this.values = values;
+    this.encoding = encoding;
+this.values = values;
     splitter = values.splitter() == null ? null : new OfKnownSchemas(values.splitter());
   }
 
@@ -130,8 +132,7 @@ public final class RegistryDecoder implements Decoder {
       refused =
           readableLength(buffer, start, length) == length
               ? null
-              : new Refused(schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length)));
-      return refused == null ? items.split(buffer, start, length) : 1;
+              : new Refused(schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length)), encoding.each().orElseThrow().mostIn(length)); return refused == null ? items.split(buffer, start, length) : 1;
     }
 
     @Override

@@ -28,7 +28,7 @@ final class OtherVersionSplitter implements ItemSplitter {
       return items;
     }
     int had = ofItsTime == null ? 1 : ofItsTime.split(buffer, start, length);
-    refused = had == 0 ? null : new Refused("no items, though it had events when it came");
+    refused = had == 0 ? null : new Refused("no items, though it had events when it came", had);
     return Math.min(1, had);
   }
 

@@ -1,5 +1,7 @@
 package dev.weir.query.json;
 
+import java.util.stream.IntStream;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.core.aggregate.FlatArrays;
@@ -25,10 +27,13 @@ import java.util.stream.Stream;
 public final class JsonItemSplitter implements ItemSplitter {
   private static final int NONE = -1;
 
+/** A longer value is cut down to what fields read of it, since every item repeats it. */
+private static final int LONGEST_WHOLE = 128;
+
   /** An object or a list on the way to the items. */
   private static final class Level {
     final boolean isList;
-    final Refused ifOfOtherKind;
+    final String ifOfOtherKind;
 
     final FieldNameMatcher onward;
 
@@ -37,37 +42,38 @@ public final class JsonItemSplitter implements ItemSplitter {
     final FieldNameMatcher names;
 
     final int[] indexes;
+final WantedPart[] parts;
 
     /** Those and then the step that leads on, each in quotes and with its colon. */
     final byte[][] labels;
 
     Level(List<String> path, int depth, List<Field> fields) {
       List<String> above = path.subList(0, depth);
-      List<String> steps =
-          Stream.concat(
-                  fields.stream()
-                      .filter(field -> !field.isInHeader() && field.path().size() > depth)
-                      .filter(field -> field.path().subList(0, depth).equals(above))
-                      .map(field -> field.path().get(depth))
+      List<List<String>> rests = fields.stream() .filter(field -> !field.isInHeader() && field.path().size() > depth) .filter(field -> field.path().subList(0, depth).equals(above)).map(field -> field.path().subList(depth, field.path().size())).toList();
+List<String> steps = Stream.concat( rests.stream().map(rest -> rest.get(0))
                       .filter(step -> !step.equals(path.get(depth)))
                       .distinct(),
                   Stream.of(path.get(depth)))
               .toList();
       isList = path.get(depth).equals(Each.ITEM);
-      ifOfOtherKind = new Refused(InvalidEventMessages.notOfKind(above, isList));
+      ifOfOtherKind = InvalidEventMessages.notOfKind(above, isList);
       wanted = steps.size() - 1;
       names = new FieldNameMatcher(steps.subList(0, wanted));
       onward = new FieldNameMatcher(steps.subList(wanted, steps.size()));
       indexes = steps.stream().limit(wanted).mapToInt(FieldPaths::indexIn).toArray();
-      labels =
-          steps.stream()
+      parts = steps.stream().limit(wanted).map(step -> WantedPart.after(step, rests)).toArray(WantedPart[]::new);
+labels = steps.stream()
               .map(step -> ('"' + step + "\":").getBytes(US_ASCII))
               .toArray(byte[][]::new);
     }
   }
 
   private final Each each;
-  private final Refused tooMany;
+  private final String tooMany;
+
+/** Whether fields read members of an item, which is then an object. */
+private final boolean hasObjects;
+
   private final Level[] levels;
 
   /** How many of the levels are written around an item. */
@@ -78,7 +84,8 @@ public final class JsonItemSplitter implements ItemSplitter {
   // The record in hand.
   private byte[] buffer;
   private int end;
-  private Refused refused;
+  private String fault;
+private Refused refused;
 
   /** It may pass {@code maxItems}, and the rest are then not kept. */
   private int items;
@@ -86,36 +93,66 @@ public final class JsonItemSplitter implements ItemSplitter {
   /** For each item: its start, its length, and the node of its list. */
   private int[] places = new int[3];
 
-  /** For each object or list that has items: its parent's node, and each wanted value's span. */
+  /** For each object or list that has items: its parent's node, and each wanted value's span.
+ * A span that starts at ~n is in {@link #parts}, from n on. */
   private int[] nodes = new int[0];
 
   private int nodesEnd;
 
+/** What is wanted of the long values. The first is null until there is one. */
+private ByteArrayOutputStream cutting;
+
+private byte[] parts;
+
   public JsonItemSplitter(Each each, List<Field> members) {
     this.each = each;
-    tooMany = new Refused(InvalidEventMessages.tooManyItems(each));
+    tooMany = InvalidEventMessages.tooManyItems(each);
+int depth = each.path().size();
+hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(path -> path.size() > depth && path.subList(0, depth).equals(each.path()));
     levels = new Level[each.path().size()];
     wrappers = each.hasOnlyItems() ? 0 : levels.length;
     List<Field> outside = each.hasOnlyItems() ? List.of() : members;
-    Arrays.setAll(levels, depth -> new Level(each.path(), depth, outside));
+    Arrays.setAll(levels, at -> new Level(each.path(), at, outside));
   }
 
   @Override
   public int split(byte[] record, int start, int length) {
     buffer = record;
     end = start + length;
-    refused = null;
-    items = nodesEnd = 0;
+    fault = null; cutting = null; items = nodesEnd = 0;
     int first = afterByteOrderMark(JsonFields.afterAnyFrame(buffer, start, length));
     if (end - first > 1 && (buffer[first] & 0xFE) == 0xFE && (buffer[first + 1] & 0xFE) == 0xFE) {
-      refused = new Refused("text in UTF-16. Write it in UTF-8");
+      fault = "text in UTF-16. Write it in UTF-8";
     } else if (levels.length == 0) {
       findLines(first);
     } else {
       findInValue(JsonTokens.skipSpace(buffer, first, end));
     }
-    refused = refused == null && items > each.maxItems() ? tooMany : refused;
+    parts = cutting == null ? null : cutting.toByteArray();
+    refused = null;
+    if (fault != null) {
+      refused = new Refused(fault, Math.max(items, mostItemsFrom(first)));
+    } else if (items > each.maxItems()) {
+      refused = new Refused(tooMany, items);
+    } else if ((long) items * length > MOST_REPEATED_BYTES && bytesOfItems() > MOST_REPEATED_BYTES) {
+      refused = Refused.ofRepeats(items);
+    }
     return refused == null ? items : 1;
+  }
+
+  /** Of a record that cannot be split. Each object has a brace, and each later item a comma. */
+  private int mostItemsFrom(int first) {
+    byte sign = (byte) (hasObjects ? '{' : ',');
+    int signs = 0;
+    for (int at = first; at < end; at++) {
+      signs += buffer[at] == sign ? 1 : 0;
+    }
+    int around = (int) Stream.of(levels).filter(level -> !level.isList).count();
+    return hasObjects ? signs - around : signs + 1;
+  }
+
+  private long bytesOfItems() {
+    return IntStream.range(0, items).mapToLong(this::lengthOf).sum();
   }
 
   private int afterByteOrderMark(int at) {
@@ -124,7 +161,7 @@ public final class JsonItemSplitter implements ItemSplitter {
 
   /** JSON has no raw line end within a string. Blank lines are no items. */
   private void findLines(int first) {
-    for (int at = first; at < end && items <= each.maxItems(); ) {
+    for (int at = first; at < end; ) {
       int start = JsonTokens.skipSpace(buffer, afterByteOrderMark(at), end);
       at = JsonTokens.endOfLine(buffer, start, end);
       if (at > start) {
@@ -136,15 +173,10 @@ public final class JsonItemSplitter implements ItemSplitter {
 
   private void findInValue(int first) {
     if (first == end || buffer[first] != (levels[0].isList ? '[' : '{')) {
-      refused = levels[0].ifOfOtherKind;
+      fault = levels[0].ifOfOtherKind;
       return;
     }
-    String problem = validator.checkFrom(buffer, first, end);
-    if (problem == null) {
-      visit(0, first, NONE);
-    } else {
-      refused = new Refused(problem);
-    }
+    fault = validator.checkFrom(buffer, first, end); if (fault == null) { visit(0, first, NONE); }
   }
 
   /** Passes a well-formed value, and gives its end. */
@@ -153,8 +185,7 @@ public final class JsonItemSplitter implements ItemSplitter {
       int after = JsonTokens.endOfValue(buffer, start, end);
       if (depth == levels.length) {
         addItem(start, after, parent);
-      } else if (buffer[start] != 'n' && refused == null) {
-        refused = levels[depth].ifOfOtherKind;
+      } else if (buffer[start] != 'n' && fault == null) { fault = levels[depth].ifOfOtherKind;
       }
       return after;
     }
@@ -174,7 +205,7 @@ public final class JsonItemSplitter implements ItemSplitter {
       int after = visit(depth + 1, at, node);
       for (int wanted = 0; wanted < indexes.length; wanted++) {
         if (indexes[wanted] == index) {
-          setSpan(node, wanted, at, after);
+          setSpan(depth, node, wanted, at, after);
         }
       }
       at = afterAnyComma(after);
@@ -186,21 +217,21 @@ public final class JsonItemSplitter implements ItemSplitter {
   private int visitMembers(int depth, int first, int node) {
     Level level = levels[depth];
     int itemsBefore = items;
-    Refused refusedBefore = refused;
+    String faultBefore = fault;
     int at = first;
     while (buffer[at] != '}') {
       int value = JsonTokens.sign(':', buffer, JsonTokens.string(buffer, at, end), end);
       int after;
       if (level.onward.find(buffer, at, end) != FieldNameMatcher.NONE) {
         items = itemsBefore;
-        refused = refusedBefore;
+        fault = faultBefore;
         nodesEnd = node + 1 + 2 * level.wanted;
         after = visit(depth + 1, value, node);
       } else {
         after = JsonTokens.endOfValue(buffer, value, end);
         int wanted = level.names.find(buffer, at, end);
         if (wanted != FieldNameMatcher.NONE) {
-          setSpan(node, wanted, value, after);
+          setSpan(depth, node, wanted, value, after);
         }
       }
       at = afterAnyComma(after);
@@ -222,9 +253,18 @@ public final class JsonItemSplitter implements ItemSplitter {
     return node;
   }
 
-  private void setSpan(int node, int wanted, int start, int after) {
-    nodes[node + 1 + 2 * wanted] = start;
-    nodes[node + 2 + 2 * wanted] = after - start;
+  private void setSpan(int depth, int node, int wanted, int start, int after) {
+    int span = node + 1 + 2 * wanted;
+    if (after - start <= LONGEST_WHOLE || buffer[start] == '"') {
+      nodes[span] = start;
+      nodes[span + 1] = after - start;
+      return;
+    }
+    cutting = cutting == null ? new ByteArrayOutputStream() : cutting;
+    int first = cutting.size();
+    levels[depth].parts[wanted].write(buffer, start, end, cutting);
+    nodes[span] = ~first;
+    nodes[span + 1] = cutting.size() - first;
   }
 
   private void addItem(int start, int after, int node) {
@@ -276,7 +316,8 @@ public final class JsonItemSplitter implements ItemSplitter {
       int length = nodes[node + 2 + 2 * wanted];
       if (length > 0) {
         at = copy(level.labels[wanted], 0, level.labels[wanted].length, into, at);
-        at = copy(buffer, nodes[node + 1 + 2 * wanted], length, into, at);
+        int from = nodes[node + 1 + 2 * wanted];
+at = from < 0 ? copy(parts, ~from, length, into, at) : copy(buffer, from, length, into, at);
         into[at++] = ',';
       }
     }

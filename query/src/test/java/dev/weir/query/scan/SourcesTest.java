@@ -1,5 +1,6 @@
 package dev.weir.query.scan;
 
+import dev.weir.core.recount.LackingEvents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -393,7 +394,7 @@ class SourcesTest {
           var totals =
               new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
           totals.countEvents(
-              1_000_000, 999_995, 5, 0, sum -> fewest, any -> SubsetCounts.ofAnySource(5, 0, 0));
+              1_000_000, 5, new LackingEvents(999_995, 5, 0), any -> new LackingEvents(fewest, 5, 0));
           return new BillShortfalls(List.of(totals)).needsInput(0.001, List.of());
         };
 
@@ -417,9 +418,7 @@ class SourcesTest {
   private BillShortfalls counted(long invalid, long late) {
     Job job = job(OF_WINS);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
-    var counts = SubsetCounts.ofAnySource(invalid, late, 0);
-    totals.countEvents(
-        1_000_000, 1_000_000 - invalid - late, invalid, late, sum -> 0, any -> counts);
+    var counts = LackingEvents.among(1_000_000, invalid, late); totals.countEvents(1_000_000, invalid, counts, any -> counts);
     return new BillShortfalls(List.of(totals));
   }
 
@@ -428,9 +427,9 @@ class SourcesTest {
     Job job = job(PACING);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
     var counts =
-        Map.of("w", new SubsetCounts(999_900, 5, 0, 0), "c", new SubsetCounts(100, 0, 0, 0));
+        Map.of("w", LackingEvents.among(999_900, 5, 0), "c", LackingEvents.among(100, 0, 0));
 
-    totals.countEvents(1_000_000, 999_995, 5, 0, sum -> 0, counts::get);
+    totals.countEvents(1_000_000, 5, new LackingEvents(999_995, 5, 0), counts::get);
 
     assertThat(new BillShortfalls(List.of(totals)).needsInput(0.001, List.of())).isFalse();
     new BillShortfalls(List.of(totals)).requireWithin(0.001, List.of());
