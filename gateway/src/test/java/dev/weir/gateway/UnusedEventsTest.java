@@ -450,7 +450,6 @@ class UnusedEventsTest {
     return event.name().equals("summary") ? event.data() : nextSummary(stream);
   }
 
-
   @Test
   void norDoDroppedCopies() throws Exception {
     served.add(withInvalid(window(0), 5).with("events_duplicate", 2500).commit());

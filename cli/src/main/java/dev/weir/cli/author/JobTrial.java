@@ -1,6 +1,5 @@
 package dev.weir.cli.author;
 
-import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Decoder;
@@ -8,6 +7,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlotFormula;
+import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.job.Query;
@@ -124,13 +124,13 @@ public final class JobTrial {
 
   private void add(int record, CutItem entry, Decoder decoder) {
     int weight = ItemSplitter.eventsOf(entry.itemNote());
-events += weight;
+    events += weight;
     unreadByLists.values().forEach(lists -> lists.add(entry));
     Event event = new Event(fields.size());
     String problem = decode(decoder, entry, event);
     if (problem != null && !event.hasBadFields()) {
       whyIllFormed = illFormed == 0 ? problem : whyIllFormed;
-illFormed += weight;
+      illFormed += weight;
     } else {
       IntStream.range(0, fields.size()).forEach(field -> addField(field, event, entry));
     }

@@ -2,7 +2,6 @@ package dev.weir.cli.bill;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -26,10 +25,8 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 
@@ -88,7 +85,7 @@ public record BillFromResults(
     if (!exact.forEachGroup(add)) {
       return Optional.empty();
     }
-UnusedEvents unused = UnusedEvents.NONE;
+    UnusedEvents unused = UnusedEvents.NONE;
     for (Stretch closed : exact.covered()) {
       unused = unused.plus(unusedIn(closed, exact, query.isInEventTime(), stored));
     }
@@ -135,7 +132,7 @@ UnusedEvents unused = UnusedEvents.NONE;
     unused.ofUnseenInput().ifPresent(stored::note);
     stored.countEvents(unused.all(), unused.invalid(), unused.mostCounted(), unused::mostCounted);
     stored.countOwners(unused.owners().byGroup(), this::held);
-BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
+    BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
     BillEdges.ofCopiesInDoubt(OldData.readFor(exact::copiesInDoubt)).ifPresent(stored::note);

@@ -117,9 +117,8 @@ final class PaneInputCounts {
   }
 
   /** Only the first knows how many events the records held. */
-private static SubsetCounts ofBothShards(SubsetCounts one, SubsetCounts other) {
-    return new SubsetCounts(
-        one.events(), one.invalid() + other.invalid(), 0, 0);
+  private static SubsetCounts ofBothShards(SubsetCounts one, SubsetCounts other) {
+    return new SubsetCounts(one.events(), one.invalid() + other.invalid(), 0, 0);
   }
 
   /** Counts a row of late or wild events for the sources that they may be of. */

@@ -24,11 +24,6 @@ public record Each(List<String> path, int maxItems) {
     path = List.copyOf(path);
   }
 
-  /** How many items a record of so many bytes is taken to hold, if nothing of it can be read. */
-  public int mostIn(int bytes) {
-    return Math.min(maxItems, bytes);
-  }
-
   /** Whether fields' paths begin at the item, as they do for a line, and not at the record. */
   public boolean hasOnlyItems() {
     return path.equals(OF_LINES) || path.equals(OF_ARRAY);

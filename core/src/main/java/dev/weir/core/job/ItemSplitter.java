@@ -13,8 +13,8 @@ public interface ItemSplitter {
 
   /**
    * Takes a record in hand, and says how many events it holds. One that is malformed, or has too
-   * many items, is a single one, which is {@link Refused}. The buffer must not change while its items are asked
-   * for.
+   * many items, is a single one, which is {@link Refused}. The buffer must not change while its
+   * items are asked for.
    */
   int split(byte[] buffer, int start, int length);
 
@@ -32,8 +32,8 @@ public interface ItemSplitter {
   /**
    * The whole record is invalid.
    *
-   * @param events how many it holds, or may hold if they cannot be counted. It weighs as that many
-   *     against the job's tolerance
+   * @param events how many it holds. If they cannot be counted it is at least {@code max_items},
+ * since the record may have been cut short. It weighs as that many against the job's tolerance
    */
   record Refused(String reason, int events) implements Note {
     public Refused {
@@ -42,7 +42,8 @@ public interface ItemSplitter {
 
     /** For a record whose items would repeat more than {@link #MOST_REPEATED_BYTES}. */
     public static Refused ofRepeats(int items) {
-      return new Refused("its items share over 512 MiB of its fields, key and headers in all", items);
+      return new Refused(
+          "its items share over 512 MiB of its fields, key and headers in all", items);
     }
   }
 

@@ -126,7 +126,7 @@ public record Result(
     }
     long read = job.sourcesOf(query);
     InputCounts own = InputCounts.total(bySource, read);
-InvalidEvents others = InputCounts.total(bySource, ~read).invalid().orElse(InvalidEvents.NONE);
+    InvalidEvents others = InputCounts.total(bySource, ~read).invalid().orElse(InvalidEvents.NONE);
     return new Result(
         windowMs,
         shard,
@@ -134,7 +134,8 @@ InvalidEvents others = InputCounts.total(bySource, ~read).invalid().orElse(Inval
         own.decoded(),
         own.skipped().events(),
         own.missing(),
-        own.unread(), invalid.without(others.tombstones(), others.furtherItems()),
+        own.unread(),
+        invalid.without(others.tombstones(), others.furtherItems()),
         answers,
         edges.seenBy(read),
         stragglers,
@@ -156,7 +157,7 @@ InvalidEvents others = InputCounts.total(bySource, ~read).invalid().orElse(Inval
     for (SourceSubset subset : bySource.isEmpty() ? List.<SourceSubset>of() : subsets) {
       InputCounts own = InputCounts.total(bySource, subset.sources());
       long held = own.invalid().orElse(InvalidEvents.NONE).eventsIn(own.events());
-long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
+      long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
       counts.put(subset.name(), new SubsetCounts(held, invalidOnes, 0, 0));
     }
     return counts;

@@ -1,6 +1,5 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Map;
@@ -24,10 +23,6 @@ public record SubsetCounts(long events, long invalid, long late, long wild) {
 
   public long unused() {
     return invalid + late + wild;
-  }
-
-  public LackingEvents lacking() {
-    return LackingEvents.among(events, invalid, late + wild);
   }
 
   /** Writes the counts of some subsets, by their names. */

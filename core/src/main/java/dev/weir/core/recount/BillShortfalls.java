@@ -1,12 +1,12 @@
 package dev.weir.core.recount;
 
-import java.util.EnumSet;
-import java.math.BigDecimal;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.job.SetupException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -22,10 +22,8 @@ public final class BillShortfalls {
   private final SourceShares bySource = new SourceShares();
   private final long records;
 
-/** The events that were found to be late, or to have no usable time. */
-private long late;
-
-  
+  /** The events that were found to be late, or to have no usable time. */
+  private long late;
 
   public BillShortfalls(List<ExactTotals> parts) {
     this(parts, "bill", "The dead letters say why.");
@@ -35,7 +33,7 @@ private long late;
     this.answer = answer;
     this.parts = parts;
     records = sum(ExactTotals::events);
-long events = records + sum(part -> part.furtherItems() - part.events(EventTiming.ELSEWHERE));
+    long events = records + sum(part -> part.furtherItems() - part.events(EventTiming.ELSEWHERE));
     long invalid = sum(ExactTotals::invalid);
     parts.forEach(part -> byGroup.absorb(part.byGroup(), UnaryOperator.identity()));
     parts.forEach(part -> bySource.absorb(part.bySource()));
@@ -72,7 +70,6 @@ long events = records + sum(part -> part.furtherItems() - part.events(EventTimin
         shortfalls.add(each);
       }
     }
-    
   }
 
   /** Those of an answer that no node has read. */
@@ -93,14 +90,18 @@ long events = records + sum(part -> part.furtherItems() - part.events(EventTimin
   }
 
   private void noteLate(EventTiming timing, String why) {
-    long events = sum(part -> part.events(timing)); if (events > 0) { late += events;
-      
+    long events = sum(part -> part.events(timing));
+    if (events > 0) {
+      late += events;
+
       // Results say only roughly when their late events were, so they count some of other times.
       boolean isLimit =
           parts.stream().anyMatch(part -> part.isFromResults() && part.events(timing) > 0);
       shortfalls.add(
           new Shortfall(
-              ShortfallCause.LATE_INPUT, events, "%s%d events are left out. They %s".formatted(isLimit ? "Up to " : "", events, why)));
+              ShortfallCause.LATE_INPUT,
+              events,
+              "%s%d events are left out. They %s".formatted(isLimit ? "Up to " : "", events, why)));
     }
   }
 
@@ -115,8 +116,12 @@ long events = records + sum(part -> part.furtherItems() - part.events(EventTimin
   private boolean isBeyond(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open = open(accepted);
     var counted = EnumSet.of(ShortfallCause.INVALID_INPUT, ShortfallCause.LATE_INPUT);
-long inDoubt = open.stream().filter(each -> !counted.contains(each.cause())).mapToLong(Shortfall::events).sum();
- return open.stream().anyMatch(each -> each.events() == Shortfall.UNKNOWN)
+    long inDoubt =
+        open.stream()
+            .filter(each -> !counted.contains(each.cause()))
+            .mapToLong(Shortfall::events)
+            .sum();
+    return open.stream().anyMatch(each -> each.events() == Shortfall.UNKNOWN)
         || new LackingEvents(
                 sum(part -> part.events(EventTiming.COUNTED)),
                 sum(part -> part.ownInvalid(tolerance)),
@@ -160,9 +165,7 @@ long inDoubt = open.stream().filter(each -> !counted.contains(each.cause())).map
         && excess(tolerance, accepted).isPresent();
   }
 
-  /**
-   * Throws a {@link SetupException} if those that are not accepted are past the tolerance.
-   */
+  /** Throws a {@link SetupException} if those that are not accepted are past the tolerance. */
   public void requireWithin(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open = open(accepted);
     Optional<String> excess = excess(tolerance, accepted);
@@ -172,7 +175,12 @@ long inDoubt = open.stream().filter(each -> !counted.contains(each.cause())).map
                   + " To print it as it is, give --accept %s.")
               .formatted(
                   answer,
-                  BigDecimal.valueOf(tolerance).movePointRight(2).stripTrailingZeros().toPlainString() + "%", open.stream().map(Shortfall::inRefusal).collect(joining(" ")),
+                  BigDecimal.valueOf(tolerance)
+                          .movePointRight(2)
+                          .stripTrailingZeros()
+                          .toPlainString()
+                      + "%",
+                  open.stream().map(Shortfall::inRefusal).collect(joining(" ")),
                   excess.get(),
                   open.stream().map(each -> each.cause().code()).distinct().collect(joining(","))));
     }

@@ -1,6 +1,5 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.job.RecordLimits;
 import static dev.weir.core.job.EventColumns.MOST_ROWS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +17,7 @@ import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.scan.Selection;
 import dev.weir.core.scan.WhereStage;
 import dev.weir.core.sketch.Sketch;
@@ -242,7 +242,12 @@ final class ExactGroupSums {
 
   /** See {@link ExactTotals#addSums}. */
   void addSums(
-      List<String> group, List<Aggregate> sums, double[] units, Map<Aggregate, Sketch> sketches, RecordLimits limits) { event.setGroup(compiled.job().fields(), query.groupBy(), group);
+      List<String> group,
+      List<Aggregate> sums,
+      double[] units,
+      Map<Aggregate, Sketch> sketches,
+      RecordLimits limits) {
+    event.setGroup(compiled.job().fields(), query.groupBy(), group);
     spelled.clear();
     spellGroupKey(event, 0);
     int key = keys.add(spelled.array(), 0, spelled.position());

@@ -1,14 +1,12 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.job.RecordLimits;
-import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.InvalidEventOwner;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.recount.ExactTotals.Classifier;
 import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.scan.ColumnBlock;
@@ -24,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -51,17 +48,15 @@ final class ExactTally {
   private final long[] classOfRow = new long[EventColumns.MOST_ROWS];
   private final boolean[] isRowUsed = new boolean[EventColumns.MOST_ROWS];
 
-  
-
   final RecordLimits limits;
 
-/** In records. */
-long events;
+  /** In records. */
+  long events;
 
-/** The events that those held besides their first. */
-long furtherItems;
+  /** The events that those held besides their first. */
+  long furtherItems;
 
-long invalid;
+  long invalid;
 
   /** The invalid events that may pass the query's WHERE. */
   private long ownInvalid;
@@ -77,7 +72,7 @@ long invalid;
     this.classifier = classifier;
     this.compiled = compiled;
     this.query = query;
-limits = RecordLimits.of(compiled.job(), query);
+    limits = RecordLimits.of(compiled.job(), query);
     rule = compiled.validity().ruleOf(query);
     stages =
         new ValidityStage(rule).into(new WhereStage(compiled.job(), query.where()).into(this::sum));
@@ -101,7 +96,7 @@ limits = RecordLimits.of(compiled.job(), query);
     ColumnBlock block = everyRow.block();
     int records = block.records() - block.laterItems();
     events += records;
-furtherItems += block.records() - records;
+    furtherItems += block.records() - records;
     bySource.addRead(records);
     if (classifier != Classifier.ALL_ALIKE) {
       nearby.beginPane(block.paneStartMs());
@@ -138,14 +133,13 @@ furtherItems += block.records() - records;
       isRowUsed[row] = isValid && count(EventTiming.LATE);
     } else {
       classOfRow[row] = classifier.classOf(paneMs, event);
-      isRowUsed[row] =
-          isValid && count(classifier.timingOf(paneMs, event, block.stampMs(row)));
+      isRowUsed[row] = isValid && count(classifier.timingOf(paneMs, event, block.stampMs(row)));
     }
   }
 
   /** Counts the valid event in hand, and says whether it is in all of its windows. */
   private boolean count(EventTiming timing) {
-eventsByTiming[TIMINGS.indexOf(timing)]++;
+    eventsByTiming[TIMINGS.indexOf(timing)]++;
     bySource.add(timing, event);
     nearby.add(timing);
     if (timing.isLacking() && !query.groupBy().isEmpty()) {
@@ -156,8 +150,9 @@ eventsByTiming[TIMINGS.indexOf(timing)]++;
 
   private void countInvalid(ColumnBlock block, int row) {
     int weight = block.weight(row);
-furtherItems += weight - 1;
-if (block.isRejoined(row)) { eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)]++; // Its table's row then is unknown.
+    furtherItems += weight - 1;
+    if (block.isRejoined(row)) {
+      eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)]++; // Its table's row then is unknown.
       return;
     }
     String problem = block.reason(row);
@@ -172,7 +167,7 @@ if (block.isRejoined(row)) { eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)]++
       return;
     }
     invalid += weight;
-owner.take(event, keyed ? keyFields : null);
+    owner.take(event, keyed ? keyFields : null);
     if (owner.mayBeSelected()) {
       bySource.addInvalid(timing, weight);
       if (timing == InvalidTiming.OWN) {
@@ -193,9 +188,13 @@ owner.take(event, keyed ? keyFields : null);
 
   /** See {@link ExactTotals#countEvents}. */
   void countEvents(
-      long records, long invalidOnes, LackingEvents ofQuery, Function<String, LackingEvents> ofSubset) {
+      long records,
+      long invalidOnes,
+      LackingEvents ofQuery,
+      Function<String, LackingEvents> ofSubset) {
     events += records;
-    furtherItems += limits.mostItems() == 1 ? 0 : Math.max(0, ofQuery.used() + invalidOnes - records);
+    furtherItems +=
+        limits.mostItems() == 1 ? 0 : Math.max(0, ofQuery.used() + invalidOnes - records);
     invalid += invalidOnes;
     ownInvalid += ofQuery.invalid();
     eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += ofQuery.used();
@@ -210,7 +209,7 @@ owner.take(event, keyed ? keyFields : null);
 
   void absorb(ExactTally other) {
     events += other.events;
-furtherItems += other.furtherItems;
+    furtherItems += other.furtherItems;
     invalid += other.invalid;
     ownInvalid += other.ownInvalid;
     nearby.absorb(other.nearby);

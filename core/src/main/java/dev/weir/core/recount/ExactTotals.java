@@ -1,6 +1,5 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.job.RecordLimits;
 import dev.weir.core.aggregate.SketchColumn;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
@@ -8,7 +7,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.scan.ColumnScan;
 import dev.weir.core.scan.EventBatch;
@@ -26,7 +25,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -153,7 +151,12 @@ public final class ExactTotals {
    * @param limits those under which the events were read
    */
   public void addSums(
-      List<String> group, List<Aggregate> named, double[] units, Map<Aggregate, Sketch> sketches, RecordLimits limits) { tally().sums.addSums(group, named, units, sketches, limits);
+      List<String> group,
+      List<Aggregate> named,
+      double[] units,
+      Map<Aggregate, Sketch> sketches,
+      RecordLimits limits) {
+    tally().sums.addSums(group, named, units, sketches, limits);
   }
 
   /**

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongBiFunction;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /** Whose a bill's unused events are, where they say. A few in all can be all that a group has. */

@@ -12,11 +12,11 @@ import java.util.Collection;
  * not select are in none of the counts.
  *
  * @param used no more than are in the answer
- * @param late in event time, those that came too late or had no usable time, or that nobody has read
+ * @param late in event time, those that came too late or had no usable time, or that nobody has
+ *     read
  * @param shareInDoubt of the records, those that may be on the wrong side of a cut, or the like
  */
 public record LackingEvents(long used, long invalid, long late, double shareInDoubt) {
-  
 
   public LackingEvents(long used, long invalid, long late) {
     this(Math.max(0, used), invalid, late, 0);
@@ -33,10 +33,11 @@ public record LackingEvents(long used, long invalid, long late, double shareInDo
 
   private LackingEvents plus(LackingEvents more) {
     return new LackingEvents(
-        used + more.used, invalid + more.invalid, late + more.late, shareInDoubt + more.shareInDoubt);
+        used + more.used,
+        invalid + more.invalid,
+        late + more.late,
+        shareInDoubt + more.shareInDoubt);
   }
-
-  
 
   public LackingEvents plusLate(long events) {
     return plus(new LackingEvents(0, 0, events));

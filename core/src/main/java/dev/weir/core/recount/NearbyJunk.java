@@ -22,7 +22,8 @@ final class NearbyJunk {
     inHand = panes.computeIfAbsent(startMs, any -> new Pane());
   }
 
-  void addJunk(int events) { inHand.junk += events;
+  void addJunk(int events) {
+    inHand.junk += events;
   }
 
   void add(EventTiming valid) {
@@ -45,7 +46,8 @@ final class NearbyJunk {
     long steady =
         sum(
             pane -> {
-              double inOtherPanes = LackingEvents.shareOf(junk - pane.junk, elsewhere - pane.elsewhere);
+              double inOtherPanes =
+                  LackingEvents.shareOf(junk - pane.junk, elsewhere - pane.elsewhere);
               double expected = Math.min(tolerance, inOtherPanes) * (double) pane.elsewhere;
               return Math.min(pane.junk, (long) Math.ceil(withChance(expected)));
             });

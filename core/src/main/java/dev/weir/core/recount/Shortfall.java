@@ -47,6 +47,4 @@ public record Shortfall(
   String inRefusal() {
     return (explanation + " " + remedy).strip();
   }
-
-  
 }

@@ -1,14 +1,13 @@
 package dev.weir.core.recount;
 
-import java.util.Collection;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.job.Sources;
-import dev.weir.core.merge.SubsetCounts;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /** What a bill may lack, as a share of each {@link SourceSubset}. One thread owns an instance. */
 final class SourceShares {
@@ -113,7 +111,9 @@ final class SourceShares {
                 && (aggregate.kind() != Aggregate.Kind.SUM || event.number(field) != 0)));
   }
 
-  /** Takes the counts that results give. Those are of events, which took at least so many records. */
+  /**
+   * Takes the counts that results give. Those are of events, which took at least so many records.
+   */
   void addCounted(Function<String, LackingEvents> ofSubset, int mostItems) {
     bySubset.forEach(
         (subset, counts) -> {
@@ -159,9 +159,10 @@ final class SourceShares {
       if (events.plusDoubt(inDoubt, counts.read).exceed(tolerance)) {
         return Optional.of(
             "%d of them are of %s, on which alone some columns rest, beside %d that are used."
-                .formatted(events.lacking() + inDoubt, subset.name().replace(",", " and "), counts.used));
+                .formatted(
+                    events.lacking() + inDoubt, subset.name().replace(",", " and "), counts.used));
       }
     }
-return Optional.empty();
+    return Optional.empty();
   }
 }

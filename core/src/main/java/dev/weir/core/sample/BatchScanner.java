@@ -223,7 +223,7 @@ public final class BatchScanner {
     schemas.clear();
     rows.reset();
     columns.discard();
-columns.takeFurtherItems();
+    columns.takeFurtherItems();
     columns.beginPane(windowMs);
     certain.begin(room);
     Arrays.stream(sketches).forEach(SketchRecorder::clear);
@@ -469,7 +469,7 @@ columns.takeFurtherItems();
     }
     columns.flush();
     invalid.addTombstones(certain.tombstones());
-invalid.addFurtherItems(columns.takeFurtherItems());
+    invalid.addFurtherItems(columns.takeFurtherItems());
     endBlock();
     SkippedEvents skipped = SkippedEvents.NONE;
     for (SampledRange range : ranges) {

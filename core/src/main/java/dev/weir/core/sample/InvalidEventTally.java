@@ -33,7 +33,7 @@ final class InvalidEventTally {
   // Shard 0 gives these for all shards.
   private final InvalidOwnerTally[] owners;
   private long tombstones;
-private long furtherItems;
+  private long furtherItems;
 
   InvalidEventTally(CompiledJob compiled, int shards) {
     this.compiled = compiled;
@@ -66,9 +66,11 @@ private long furtherItems;
     tombstones += count;
   }
 
-  void addFurtherItems(long count) { furtherItems += count; }
+  void addFurtherItems(long count) {
+    furtherItems += count;
+  }
 
-/** Such an event may be of any group, so only the count of all shards has it. */
+  /** Such an event may be of any group, so only the count of all shards has it. */
   void noteIfUnreadable(String reason) {
     if (compiled.allowsForUnreadable() && Decoder.isUnreadable(reason)) {
       unreadable++;
@@ -78,7 +80,7 @@ private long furtherItems;
   /** Takes an event whose decode gave a reason. One that belongs to no group is shard 0's. */
   void add(int shard, EventJudge judged, double keep, int partition, boolean isInRange) {
     seenByShard[shard]++;
-double events = judged.weight() / keep;
+    double events = judged.weight() / keep;
     int source = compiled.job().sourceOf(partition);
 
     for (int rule = 0; rule < rules; rule++) {

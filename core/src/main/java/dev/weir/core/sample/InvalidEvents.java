@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param seen those that were decoded, and were invalid for any query
  * @param unreadable those of them that lacked a usable schema, and so may be worth anything
  * @param byQuery by name, for the queries whose own count is not just that
- * @param tombstones the records that were  no events at all
+ * @param tombstones the records that were no events at all
  * @param furtherItems the events that the other records held besides their first, valid or not
  */
 public record InvalidEvents(
@@ -26,14 +26,14 @@ public record InvalidEvents(
   /** The same, if there are tombstones or any event said whose it was. */
   private static final long WITH_OWNERS = -2;
 
-/** The same, if some record held several events. */
-private static final long WITH_ITEMS = -3;
+  /** The same, if some record held several events. */
+  private static final long WITH_ITEMS = -3;
 
   /**
    * One query's invalid events.
    *
-   * @param estimate with each one that was seen divided by its keep probability, and
-   * an invalid record as all the events that it holds
+   * @param estimate with each one that was seen divided by its keep probability, and an invalid
+   *     record as all the events that it holds
    * @param unselected those of the estimate that are known to fail the query's WHERE
    */
   public record Count(long seen, double estimate, long unselected, UnusedByGroup byGroup) {
@@ -65,7 +65,8 @@ private static final long WITH_ITEMS = -3;
   }
 
   public InvalidEvents(long seen, long unreadable, Map<String, Count> byQuery) {
-    this(seen, unreadable, byQuery, 0, 0); }
+    this(seen, unreadable, byQuery, 0, 0);
+  }
 
   /** Events that were invalid for every query, with none shed or skipped. */
   public InvalidEvents(long seen) {
@@ -83,11 +84,13 @@ private static final long WITH_ITEMS = -3;
   /** As they would be in a job with just this query. */
   public InvalidEvents only(Query query) {
     return new InvalidEvents(
-        of(query).seen, unreadable, Map.of(query.name(), of(query)), tombstones, furtherItems); }
+        of(query).seen, unreadable, Map.of(query.name(), of(query)), tombstones, furtherItems);
+  }
 
   /** The same without some records that were no events, and some further items. */
   public InvalidEvents without(long someTombstones, long someItems) {
-    return new InvalidEvents(seen, unreadable, byQuery, tombstones - someTombstones, furtherItems - someItems);
+    return new InvalidEvents(
+        seen, unreadable, byQuery, tombstones - someTombstones, furtherItems - someItems);
   }
 
   /** How many events, valid or not, the records that these are of held. */
@@ -100,16 +103,21 @@ private static final long WITH_ITEMS = -3;
     Stream.concat(byQuery.keySet().stream(), other.byQuery.keySet().stream())
         .forEach(query -> sums.put(query, of(query).plus(other.of(query))));
     return new InvalidEvents(
-        seen + other.seen, unreadable + other.unreadable, sums, tombstones + other.tombstones, furtherItems + other.furtherItems);
+        seen + other.seen,
+        unreadable + other.unreadable,
+        sums,
+        tombstones + other.tombstones,
+        furtherItems + other.furtherItems);
   }
 
   public WireWriter write(WireWriter out) {
-    boolean hasOwners = tombstones + furtherItems > 0 || byQuery.values().stream().anyMatch(Count::hasOwners);
+    boolean hasOwners =
+        tombstones + furtherItems > 0 || byQuery.values().stream().anyMatch(Count::hasOwners);
     if (byQuery.isEmpty() && unreadable == 0 && !hasOwners) {
       return out.number(seen);
     }
     long form = hasOwners ? WITH_OWNERS : IN_FULL;
-out.number(furtherItems > 0 ? WITH_ITEMS : form)
+    out.number(furtherItems > 0 ? WITH_ITEMS : form)
         .number(seen)
         .number(unreadable)
         .number(byQuery.size());
@@ -120,8 +128,10 @@ out.number(furtherItems > 0 ? WITH_ITEMS : form)
             count.byGroup.write(out.number(count.unselected));
           }
         });
-    if (hasOwners) { out.number(tombstones); }
-return furtherItems > 0 ? out.number(furtherItems) : out;
+    if (hasOwners) {
+      out.number(tombstones);
+    }
+    return furtherItems > 0 ? out.number(furtherItems) : out;
   }
 
   public static InvalidEvents read(WireReader in) {
@@ -139,6 +149,11 @@ return furtherItems > 0 ? out.number(furtherItems) : out;
               ? new Count(in.number(), in.real())
               : new Count(in.number(), in.real(), in.number(), UnusedByGroup.read(in)));
     }
-    return new InvalidEvents(seen, unreadable, byQuery, first == IN_FULL ? 0 : in.number(), first == WITH_ITEMS ? in.number() : 0);
+    return new InvalidEvents(
+        seen,
+        unreadable,
+        byQuery,
+        first == IN_FULL ? 0 : in.number(),
+        first == WITH_ITEMS ? in.number() : 0);
   }
 }

@@ -36,7 +36,7 @@ final class InvalidOwnerTally {
   }
 
   /** Takes one that stands for so many. */
-void add(Event event, Event key, double weight) {
+  void add(Event event, Event key, double weight) {
     owner.take(event, key);
     if (!owner.mayBeSelected()) {
       unselected += weight;

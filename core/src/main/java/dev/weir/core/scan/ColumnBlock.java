@@ -37,7 +37,7 @@ public final class ColumnBlock {
 
   // By row, for those that have a reason.
   private final int[] weights = new int[MOST_ROWS];
-private final boolean[] hasKey = new boolean[MOST_ROWS];
+  private final boolean[] hasKey = new boolean[MOST_ROWS];
   private final boolean[] isInNoStratum = new boolean[MOST_ROWS];
   private final Event[] marks = new Event[MOST_ROWS];
   private final Verdict[] verdicts;
@@ -95,7 +95,7 @@ private final boolean[] hasKey = new boolean[MOST_ROWS];
     }
     hasReasons = true;
     reasons[row] = judged.reason();
-weights[row] = judged.weight();
+    weights[row] = judged.weight();
     isInNoStratum[row] = judged.isInNoStratum();
     hasKey[row] = judged.key() != null;
     if (hasKey[row]) {

@@ -1,10 +1,10 @@
 package dev.weir.core.scan;
 
-import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventColumns;
+import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.Validity;
 
@@ -34,7 +34,7 @@ public final class EventJudge {
   private final Event shortKey;
   private final Event[] viewByRule;
   private String reason;
-private int weight;
+  private int weight;
   private boolean hasShortKey;
   private Event key;
 
@@ -67,7 +67,7 @@ private int weight;
       return true;
     }
     reason = problem;
-weight = ItemSplitter.eventsOf(at.itemNote());
+    weight = ItemSplitter.eventsOf(at.itemNote());
     hasShortKey = keyGivesStratum && decoder.readShortKey(at, shortKey);
     if (!event.hasBadFields()) {
       event.clear();
@@ -124,7 +124,9 @@ weight = ItemSplitter.eventsOf(at.itemNote());
     return reason;
   }
 
-  /** Of an event that has a reason: how many it stands for, which is more than 1 only for a record. */
+  /**
+   * Of an event that has a reason: how many it stands for, which is more than 1 only for a record.
+   */
   public int weight() {
     return weight;
   }

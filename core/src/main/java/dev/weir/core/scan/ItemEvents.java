@@ -1,18 +1,18 @@
 package dev.weir.core.scan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import dev.weir.core.job.Job;
 import static dev.weir.core.scan.EventBlock.MOST_EVENTS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.ItemSplitter;
+import dev.weir.core.job.Job;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A view of a batch in which each item of a record is an event, with that record's offset, key,
@@ -46,11 +46,11 @@ final class ItemEvents implements EventBatch.Events {
   private int nextRecord;
   private int itemCount;
   private int nextItem;
-  
-/** Null unless the record is invalid for a reason that its splitter cannot see. */
-private ItemSplitter.Refused refused;
 
-private long furtherItems;
+  /** Null unless the record is invalid for a reason that its splitter cannot see. */
+  private ItemSplitter.Refused refused;
+
+  private long furtherItems;
   private int emptyRecords;
 
   // The stretch of items.
@@ -96,8 +96,8 @@ private long furtherItems;
     this.splitter = splitter;
     this.mostInStretch = mostInStretch;
     recordCount = nextRecord = itemCount = nextItem = emptyRecords = size = 0;
-headers.clear();
- return this;
+    headers.clear();
+    return this;
   }
 
   @Override
@@ -151,7 +151,9 @@ headers.clear();
     records.moveTo(unpacked, nextRecord);
     refused = length <= 0 && !records.hasEmptyValue() ? noValue : null;
     itemCount =
-        refused != null ? 1 : splitter.split(records.buffer(), unpacked.valueStarts[nextRecord], length);
+        refused != null
+            ? 1
+            : splitter.split(records.buffer(), unpacked.valueStarts[nextRecord], length);
     if (itemCount > FEW_ITEMS && itemCount * sharedBytes() > ItemSplitter.MOST_REPEATED_BYTES) {
       refused = ItemSplitter.Refused.ofRepeats(itemCount);
       itemCount = 1;
@@ -202,7 +204,7 @@ headers.clear();
   /** An item may be huge, and the next batch a long way off. */
   private void letGo() {
     Arrays.fill(notes, null);
-headers.clear();
+    headers.clear();
     buffer = buffer.length > 2 * FULL_BYTES + SPARE_BYTES ? new byte[0] : buffer;
   }
 

@@ -88,7 +88,8 @@ record LateEventSearch(
       if (absent.get() > 0) {
         bill.note(
             new Shortfall(
-                ShortfallCause.LATE_INPUT, absent.get() * bill.mostItems(),
+                ShortfallCause.LATE_INPUT,
+                absent.get() * bill.mostItems(),
                 "Up to %d other records are compacted away, and may have been late events of this time."
                     .formatted(absent.get())));
       }

@@ -358,8 +358,10 @@ public final class ResultParts {
     if (result.invalid().tombstones() > 0) {
       field("tombstones").number(result.invalid().tombstones());
     }
-    if (result.invalid().furtherItems() > 0) { field("further_items").number(result.invalid().furtherItems()); }
-groups("unused_by_group", unusedByGroup);
+    if (result.invalid().furtherItems() > 0) {
+      field("further_items").number(result.invalid().furtherItems());
+    }
+    groups("unused_by_group", unusedByGroup);
     if (!bySource.isEmpty()) {
       countsBySource(first);
     }

@@ -26,9 +26,10 @@ import java.util.stream.Stream;
  * @param eventsUnopened the events in blocks that were skipped
  * @param eventsMissing null if their number is unknown
  * @param eventsUnread those of the missing events that are counted and safe in the log
- * @param eventsInvalidEstimate the invalid events, seen or not, with all those in an invalid record; 0 if that is no more
+ * @param eventsInvalidEstimate the invalid events, seen or not, with all those in an invalid
+ *     record; 0 if that is no more
  * @param eventsInvalidUnselected those of all shards that are known to fail the query's WHERE
-  * @param furtherItems the events that records held besides their first
+ * @param furtherItems the events that records held besides their first
  * @param eventsLate in event time, those that came after a window of theirs had closed
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
@@ -56,7 +57,9 @@ public record ShardWindowRecord(
     long eventsInvalid,
     long eventsInvalidEstimate,
     long eventsInvalidUnselected,
-    long tombstones, long furtherItems, long eventsDuplicate,
+    long tombstones,
+    long furtherItems,
+    long eventsDuplicate,
     UnusedGroupsRecord unusedByGroup,
     UnusedGroupsRecord invalidBefore,
     UnusedGroupsRecord invalidAfter,

@@ -200,7 +200,7 @@ public final class UniqueWindows implements AutoCloseable {
                     new PartitionWindowOffsets(part.from, part.to, true),
                     false)));
     InvalidEvents invalid = added.invalid().without(copies.countIn(windowMs), 0);
- if (invalid.tombstones() < 0) {
+    if (invalid.tombstones() < 0) {
       throw new KafkaException("Some copies were not dropped from the window at " + windowMs);
     }
     WindowEdges edges =

@@ -1,7 +1,5 @@
 package dev.weir.engine.compose;
 
-import dev.weir.core.recount.LackingEvents;
-import dev.weir.core.job.RecordLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,9 +10,11 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.LateAge;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.UnusedByGroup;
@@ -60,7 +60,7 @@ class BillShortfallsTest {
     Job job = OrderStream.job(sql, true);
     var totals = new ExactTotals(new CompiledJob(job), job.query("q").stated(), Decoders.of(job));
     var limits = RecordLimits.of(job, job.query("q"));
-var count = List.of(Aggregate.count(Condition.ALWAYS));
+    var count = List.of(Aggregate.count(Condition.ALWAYS));
     totals.addSums(List.of("large"), count, new double[] {1e6}, Map.of(), limits);
     totals.countEvents(1_000_000, 0, new LackingEvents(1_000_000, 0, 0), any -> null);
     totals.note(Shortfall.ofUnseenInput(20, "later input was never read"));

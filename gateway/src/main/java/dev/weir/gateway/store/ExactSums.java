@@ -1,10 +1,10 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.job.RecordLimits;
 import dev.weir.core.arrival.edge.CutDoubt;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.sketch.Sketch;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.row.GroupKeyValues;
@@ -68,7 +68,7 @@ public final class ExactSums {
   private final List<Version> versions = new ArrayList<>();
   private final List<Stretch> covered = new ArrayList<>();
   private final Stretch range;
-private final RecordLimits limits;
+  private final RecordLimits limits;
   private final List<Aggregate> aggregates;
 
   /** The aggregates are those of this version of the query. */
@@ -78,7 +78,7 @@ private final RecordLimits limits;
     this.aggregates = aggregates;
     lineage = store.catalog().lineage(query);
     QueryResultHistory asked = store.catalog().history(query);
-limits = lineage.limits(asked, range.fromMs, range.toMs);
+    limits = lineage.limits(asked, range.fromMs, range.toMs);
     for (QueryResultHistory history : lineage.versions()) {
       int[] slots = aggregates.stream().mapToInt(each -> slotIn(history, asked, each)).toArray();
       if (slots.length > 0 && IntStream.of(slots).allMatch(slot -> slot >= 0)) {

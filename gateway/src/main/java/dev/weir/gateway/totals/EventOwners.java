@@ -8,7 +8,8 @@ import dev.weir.engine.result.ShardWindowRecord;
 import java.util.Objects;
 
 /**
- * How many of a range's events belong to a query. Its {@link UnusedEvents} are judged as a share of these.
+ * How many of a range's events belong to a query. Its {@link UnusedEvents} are judged as a share of
+ * these.
  *
  * @param own the query's own events, used or not, or a lower limit on them
  * @param unselected the invalid events that are known to fail the query's WHERE
@@ -49,9 +50,10 @@ public record EventOwners(
   }
 
   EventOwners withOwn(long events) {
-    return new EventOwners(events, unselected, unread, byGroup, nearby); }
+    return new EventOwners(events, unselected, unread, byGroup, nearby);
+  }
 
-EventOwners listingAtMost(int groups) {
+  EventOwners listingAtMost(int groups) {
     return new EventOwners(
         own,
         unselected,

@@ -1,13 +1,13 @@
 package dev.weir.gateway.totals;
 
-import dev.weir.core.merge.SubsetCounts;
-import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.SourceSubset;
+import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.sample.UnusedByGroup.Counts;
@@ -23,7 +23,10 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Holds one query's totals to the job's tolerance, by {@link LackingEvents}, and widens those that are past it. */
+/**
+ * Holds one query's totals to the job's tolerance, by {@link LackingEvents}, and widens those that
+ * are past it.
+ */
 final class TotalShortfalls {
   private final TotalsRules rules;
   private final double tolerance;
@@ -33,7 +36,7 @@ final class TotalShortfalls {
   private final boolean countsInvalid;
 
   private final boolean takesEveryEvent;
-private final boolean ownsEveryEvent;
+  private final boolean ownsEveryEvent;
 
   TotalShortfalls(TotalsRules rules) {
     this.rules = rules;
@@ -73,7 +76,10 @@ private final boolean ownsEveryEvent;
           subset.name(),
           (name, its) ->
               new SubsetCounts(
-                  fewestUsed(own, its.invalid()) + its.unused(), its.invalid(), its.late(), its.wild()));
+                  fewestUsed(own, its.invalid()) + its.unused(),
+                  its.invalid(),
+                  its.late(),
+                  its.wild()));
     }
     long invalid = unused.invalid() - unused.owners().unselected();
     long own = fewestUsed(slot -> sizes[slot], invalid) + invalid + unused.late() + unused.wild();
@@ -88,7 +94,8 @@ private final boolean ownsEveryEvent;
                 slot ->
                     rules
                         .limits()
-                        .fewestEvents(rules.measure(slot).numerator(), unitsOfSlot.applyAsDouble(slot)))
+                        .fewestEvents(
+                            rules.measure(slot).numerator(), unitsOfSlot.applyAsDouble(slot)))
             .max()
             .orElse(0);
     return inSums - (countsInvalid ? invalid : 0);
@@ -166,8 +173,11 @@ private final boolean ownsEveryEvent;
       boolean isOfAllGroups = key.size() == 0 && filter.restrictedPositions() == 0;
       if (isOfAllGroups
           || lacking.all() == 0
-          || !LackingEvents.of(fewestUsed(slot -> BoundAccumulator.estimate(judged, slot), lacking.invalid()), lacking).exceed(tolerance)) {
-return List.of();
+          || !LackingEvents.of(
+                  fewestUsed(slot -> BoundAccumulator.estimate(judged, slot), lacking.invalid()),
+                  lacking)
+              .exceed(tolerance)) {
+        return List.of();
       }
       widen(
           sums,
@@ -197,6 +207,6 @@ return List.of();
           .orElse(shown.mostCounted())
           .plusLate(shown.owners().unread())
           .lacking();
-}
+    }
   }
 }

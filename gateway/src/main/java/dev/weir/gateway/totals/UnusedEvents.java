@@ -1,10 +1,9 @@
 package dev.weir.gateway.totals;
 
-import java.util.function.ToDoubleFunction;
-import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.SourceSubset;
 import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.UnusedByGroup;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -108,7 +108,8 @@ public record UnusedEvents(
 
   /** The same for a subset. */
   public LackingEvents counted(String subset) {
-    return countsOf(subset).lacking();
+    SubsetCounts own = countsOf(subset);
+return LackingEvents.among(own.events(), own.invalid(), own.late() + own.wild());
   }
 
   /** The invalid events that may pass the query's WHERE. */
@@ -128,7 +129,9 @@ public record UnusedEvents(
   /** The same for a subset. Sampled late events may be of any source. */
   public LackingEvents mostCounted(String subset) {
     LackingEvents own = counted(subset);
-    return lateError == 0 ? own : new LackingEvents(own.used(), own.invalid(), late + wild + lateError);
+    return lateError == 0
+        ? own
+        : new LackingEvents(own.used(), own.invalid(), late + wild + lateError);
   }
 
   UnusedEvents with(Map<String, SubsetCounts> subsets) {

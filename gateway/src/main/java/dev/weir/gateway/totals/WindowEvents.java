@@ -119,9 +119,11 @@ public record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, l
     return with(unused.owners().listingAtMost(groups));
   }
 
-  WindowEvents with(UnusedEvents others) { return new WindowEvents(missing, others, lateFromMs, lateToMs); }
+  WindowEvents with(UnusedEvents others) {
+    return new WindowEvents(missing, others, lateFromMs, lateToMs);
+  }
 
-private WindowEvents with(EventOwners owners) {
+  private WindowEvents with(EventOwners owners) {
     return with(unused.with(owners));
   }
 }

@@ -36,7 +36,8 @@ public final class BinaryItemSplitter implements ItemSplitter {
   private final List<Found> items = new ArrayList<>();
   private Refused refused;
 
-  // Of the record in hand: its items, whether or not they are kept, and the first fault in its lists.
+  // Of the record in hand: its items, whether or not they are kept, and the first fault in its
+  // lists.
   private int count;
   private String fault;
   private long textBytes;
@@ -116,18 +117,18 @@ public final class BinaryItemSplitter implements ItemSplitter {
     fault = null;
     visit(0, values);
     Arrays.fill(inHand, null);
-    refused = refusal(problem == null ? fault : problem, length);
+    refused = refusal(problem == null ? fault : problem);
     return refused == null ? count : 1;
   }
 
   /** Null if there is none. */
-  private Refused refusal(String problem, int length) {
+  private Refused refusal(String problem) {
     // A schema that has lost the list must not pass for one whose lists are all empty.
     if (problem == null && count == 0 && !reader.declares(each.path())) {
       problem = "its schema has no " + FieldPaths.spell(each.path());
     }
     if (problem != null) {
-      return new Refused(problem, Math.max(count, each.mostIn(length)));
+      return new Refused(problem, Math.max(count, each.maxItems()));
     } else if (count > each.maxItems()) {
       return new Refused(tooMany, count);
     }

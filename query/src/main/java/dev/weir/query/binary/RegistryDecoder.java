@@ -19,7 +19,7 @@ public final class RegistryDecoder implements Decoder {
   private final SchemaCache schemas;
   private final Decoder values;
   private final Encoding encoding;
-private final ItemSplitter splitter;
+  private final ItemSplitter splitter;
 
   /** Null if no verdicts are held. */
   private Set<Integer> unknown;
@@ -33,7 +33,7 @@ private final ItemSplitter splitter;
   public RegistryDecoder(Encoding encoding, Decoder values) {
     schemas = SchemaCache.of(encoding);
     this.encoding = encoding;
-this.values = values;
+    this.values = values;
     splitter = values.splitter() == null ? null : new OfKnownSchemas(values.splitter());
   }
 
@@ -132,7 +132,10 @@ this.values = values;
       refused =
           readableLength(buffer, start, length) == length
               ? null
-              : new Refused(schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length)), encoding.each().orElseThrow().mostIn(length)); return refused == null ? items.split(buffer, start, length) : 1;
+              : new Refused(
+                  schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length)),
+                  encoding.each().orElseThrow().maxItems());
+      return refused == null ? items.split(buffer, start, length) : 1;
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.weir.query.json;
 
-import java.util.stream.IntStream;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.weir.core.aggregate.FlatArrays;
@@ -10,8 +8,10 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.ItemSplitter;
 import dev.weir.query.format.FieldPaths;
 import dev.weir.query.message.InvalidEventMessages;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 public final class JsonItemSplitter implements ItemSplitter {
   private static final int NONE = -1;
 
-/** A longer value is cut down to what fields read of it, since every item repeats it. */
-private static final int LONGEST_WHOLE = 128;
+  /** A longer value is cut down to what fields read of it, since every item repeats it. */
+  private static final int LONGEST_WHOLE = 128;
 
   /** An object or a list on the way to the items. */
   private static final class Level {
@@ -42,15 +42,23 @@ private static final int LONGEST_WHOLE = 128;
     final FieldNameMatcher names;
 
     final int[] indexes;
-final WantedPart[] parts;
+    final WantedPart[] parts;
 
     /** Those and then the step that leads on, each in quotes and with its colon. */
     final byte[][] labels;
 
     Level(List<String> path, int depth, List<Field> fields) {
       List<String> above = path.subList(0, depth);
-      List<List<String>> rests = fields.stream() .filter(field -> !field.isInHeader() && field.path().size() > depth) .filter(field -> field.path().subList(0, depth).equals(above)).map(field -> field.path().subList(depth, field.path().size())).toList();
-List<String> steps = Stream.concat( rests.stream().map(rest -> rest.get(0))
+      List<List<String>> rests =
+          fields.stream()
+              .filter(field -> !field.isInHeader() && field.path().size() > depth)
+              .filter(field -> field.path().subList(0, depth).equals(above))
+              .map(field -> field.path().subList(depth, field.path().size()))
+              .toList();
+      List<String> steps =
+          Stream.concat(
+                  rests.stream()
+                      .map(rest -> rest.get(0))
                       .filter(step -> !step.equals(path.get(depth)))
                       .distinct(),
                   Stream.of(path.get(depth)))
@@ -61,8 +69,13 @@ List<String> steps = Stream.concat( rests.stream().map(rest -> rest.get(0))
       names = new FieldNameMatcher(steps.subList(0, wanted));
       onward = new FieldNameMatcher(steps.subList(wanted, steps.size()));
       indexes = steps.stream().limit(wanted).mapToInt(FieldPaths::indexIn).toArray();
-      parts = steps.stream().limit(wanted).map(step -> WantedPart.after(step, rests)).toArray(WantedPart[]::new);
-labels = steps.stream()
+      parts =
+          steps.stream()
+              .limit(wanted)
+              .map(step -> WantedPart.after(step, rests))
+              .toArray(WantedPart[]::new);
+      labels =
+          steps.stream()
               .map(step -> ('"' + step + "\":").getBytes(US_ASCII))
               .toArray(byte[][]::new);
     }
@@ -71,8 +84,8 @@ labels = steps.stream()
   private final Each each;
   private final String tooMany;
 
-/** Whether fields read members of an item, which is then an object. */
-private final boolean hasObjects;
+  /** Whether fields read members of an item, which is then an object. */
+  private final boolean hasObjects;
 
   private final Level[] levels;
 
@@ -85,7 +98,7 @@ private final boolean hasObjects;
   private byte[] buffer;
   private int end;
   private String fault;
-private Refused refused;
+  private Refused refused;
 
   /** It may pass {@code maxItems}, and the rest are then not kept. */
   private int items;
@@ -93,22 +106,29 @@ private Refused refused;
   /** For each item: its start, its length, and the node of its list. */
   private int[] places = new int[3];
 
-  /** For each object or list that has items: its parent's node, and each wanted value's span.
- * A span that starts at ~n is in {@link #parts}, from n on. */
+  /**
+   * For each object or list that has items: its parent's node, and each wanted value's span. A span
+   * that starts at ~n is in {@link #parts}, from n on.
+   */
   private int[] nodes = new int[0];
 
   private int nodesEnd;
 
-/** What is wanted of the long values. The first is null until there is one. */
-private ByteArrayOutputStream cutting;
+  /** What is wanted of the long values. The first is null until there is one. */
+  private ByteArrayOutputStream cutting;
 
-private byte[] parts;
+  private byte[] parts;
 
   public JsonItemSplitter(Each each, List<Field> members) {
     this.each = each;
     tooMany = InvalidEventMessages.tooManyItems(each);
-int depth = each.path().size();
-hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(path -> path.size() > depth && path.subList(0, depth).equals(each.path()));
+    int depth = each.path().size();
+    hasObjects =
+        each.hasOnlyItems()
+            || members.stream()
+                .map(Field::path)
+                .anyMatch(
+                    path -> path.size() > depth && path.subList(0, depth).equals(each.path()));
     levels = new Level[each.path().size()];
     wrappers = each.hasOnlyItems() ? 0 : levels.length;
     List<Field> outside = each.hasOnlyItems() ? List.of() : members;
@@ -119,7 +139,9 @@ hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(p
   public int split(byte[] record, int start, int length) {
     buffer = record;
     end = start + length;
-    fault = null; cutting = null; items = nodesEnd = 0;
+    fault = null;
+    cutting = null;
+    items = nodesEnd = 0;
     int first = afterByteOrderMark(JsonFields.afterAnyFrame(buffer, start, length));
     if (end - first > 1 && (buffer[first] & 0xFE) == 0xFE && (buffer[first + 1] & 0xFE) == 0xFE) {
       fault = "text in UTF-16. Write it in UTF-8";
@@ -131,10 +153,11 @@ hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(p
     parts = cutting == null ? null : cutting.toByteArray();
     refused = null;
     if (fault != null) {
-      refused = new Refused(fault, Math.max(items, mostItemsFrom(first)));
+      refused = new Refused(fault, Math.max(each.maxItems(), mostItemsFrom(first)));
     } else if (items > each.maxItems()) {
       refused = new Refused(tooMany, items);
-    } else if ((long) items * length > MOST_REPEATED_BYTES && bytesOfItems() > MOST_REPEATED_BYTES) {
+    } else if ((long) items * length > MOST_REPEATED_BYTES
+        && bytesOfItems() > MOST_REPEATED_BYTES) {
       refused = Refused.ofRepeats(items);
     }
     return refused == null ? items : 1;
@@ -176,7 +199,10 @@ hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(p
       fault = levels[0].ifOfOtherKind;
       return;
     }
-    fault = validator.checkFrom(buffer, first, end); if (fault == null) { visit(0, first, NONE); }
+    fault = validator.checkFrom(buffer, first, end);
+    if (fault == null) {
+      visit(0, first, NONE);
+    }
   }
 
   /** Passes a well-formed value, and gives its end. */
@@ -185,7 +211,8 @@ hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(p
       int after = JsonTokens.endOfValue(buffer, start, end);
       if (depth == levels.length) {
         addItem(start, after, parent);
-      } else if (buffer[start] != 'n' && fault == null) { fault = levels[depth].ifOfOtherKind;
+      } else if (buffer[start] != 'n' && fault == null) {
+        fault = levels[depth].ifOfOtherKind;
       }
       return after;
     }
@@ -317,7 +344,7 @@ hasObjects = each.hasOnlyItems() || members.stream().map(Field::path).anyMatch(p
       if (length > 0) {
         at = copy(level.labels[wanted], 0, level.labels[wanted].length, into, at);
         int from = nodes[node + 1 + 2 * wanted];
-at = from < 0 ? copy(parts, ~from, length, into, at) : copy(buffer, from, length, into, at);
+        at = from < 0 ? copy(parts, ~from, length, into, at) : copy(buffer, from, length, into, at);
         into[at++] = ',';
       }
     }

@@ -20,7 +20,8 @@ final class WantedPart {
 
   /** The paths begin at the value. One that is empty reads the value itself. */
   WantedPart(List<List<String>> paths) {
-    names = paths.stream().filter(path -> !path.isEmpty()).map(path -> path.get(0)).distinct().toList();
+    names =
+        paths.stream().filter(path -> !path.isEmpty()).map(path -> path.get(0)).distinct().toList();
     indexes = names.stream().mapToInt(FieldPaths::indexIn).toArray();
     inner = names.stream().map(name -> after(name, paths)).toArray(WantedPart[]::new);
     members = new ValidatingJsonScanner(names);

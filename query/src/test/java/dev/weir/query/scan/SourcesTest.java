@@ -1,6 +1,5 @@
 package dev.weir.query.scan;
 
-import dev.weir.core.recount.LackingEvents;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.LackingEvents;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.sample.BatchScanner;
@@ -394,7 +394,10 @@ class SourcesTest {
           var totals =
               new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
           totals.countEvents(
-              1_000_000, 5, new LackingEvents(999_995, 5, 0), any -> new LackingEvents(fewest, 5, 0));
+              1_000_000,
+              5,
+              new LackingEvents(999_995, 5, 0),
+              any -> new LackingEvents(fewest, 5, 0));
           return new BillShortfalls(List.of(totals)).needsInput(0.001, List.of());
         };
 
@@ -418,7 +421,8 @@ class SourcesTest {
   private BillShortfalls counted(long invalid, long late) {
     Job job = job(OF_WINS);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
-    var counts = LackingEvents.among(1_000_000, invalid, late); totals.countEvents(1_000_000, invalid, counts, any -> counts);
+    var counts = LackingEvents.among(1_000_000, invalid, late);
+    totals.countEvents(1_000_000, invalid, counts, any -> counts);
     return new BillShortfalls(List.of(totals));
   }
 
