@@ -33,7 +33,8 @@ public interface ItemSplitter {
    * The whole record is invalid.
    *
    * @param events how many it holds. If they cannot be counted it is at least {@code max_items},
- * since the record may have been cut short. It weighs as that many against the job's tolerance
+   *     since the record may have been cut short. It weighs as that many against the job's
+   *     tolerance
    */
   record Refused(String reason, int events) implements Note {
     public Refused {

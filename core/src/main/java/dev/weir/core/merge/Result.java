@@ -157,7 +157,8 @@ public record Result(
     for (SourceSubset subset : bySource.isEmpty() ? List.<SourceSubset>of() : subsets) {
       InputCounts own = InputCounts.total(bySource, subset.sources());
       long held = own.invalid().orElse(InvalidEvents.NONE).eventsIn(own.events());
-      long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
+      InvalidEvents.Count count = own.invalid().orElse(invalid).of(query);
+long invalidOnes = Math.max(0, count.rounded() - count.unselected());
       counts.put(subset.name(), new SubsetCounts(held, invalidOnes, 0, 0));
     }
     return counts;

@@ -46,7 +46,7 @@ final class TotalShortfalls {
         IntStream.range(0, rules.slots())
             .mapToObj(slot -> SourceSubset.of(job, rules.query(), rules.measure(slot).numerator()))
             .toList();
-    countsInvalid = !job.keyFields().isEmpty() && !rules.query().isInEventTime();
+    countsInvalid = job.keyGivesStratum() && !rules.query().isInEventTime();
     // Older results count tombstones as events, and those in event time count what came during a
     // window, whichever window it is of. So a COUNT(*) is the better guide there.
     boolean countsOthers = job.has(JobTrait.UNUSED_IN_TOTAL) || rules.query().isInEventTime();

@@ -467,7 +467,7 @@ class ItemsTest {
   }
 
   @Test
-  void aBillSetsInvalidRecordsAgainstRecordsAndNotItems() {
+  void aRecordThatIsCutOffEarlyMayHaveHeldMaxItems() {
     Job job = job(BidResponses.ARRAY.source(), BY_CAMPAIGN);
     List<byte[]> values =
         new ArrayList<>(Collections.nCopies(199, BidResponses.ARRAY.write(ofBids(10, "c", 1))));
@@ -475,7 +475,7 @@ class ItemsTest {
     var shortfalls = new BillShortfalls(List.of(billOf(job, job.queries().get(0), values)));
     shortfalls.requireWithin(0.006, Set.of());
     assertThatThrownBy(() -> shortfalls.requireWithin(0.004, Set.of()))
-        .hasMessageContaining("1 of the 200 events are invalid");
+        .hasMessageContaining("12 of the 2002 events are invalid");
   }
 
   /** All of a record's bids are for one campaign at one price, so its items err together. */
@@ -684,7 +684,11 @@ class ItemsTest {
     }
   }
 
-  @ParameterizedTest @EnumSource(names = {"ARRAY", "JSON", "AVRO"}) void soDoesOneThatIsCutShort(BidResponses form) { Job job = job(form.source(), BY_CAMPAIGN); byte[] whole = form.write(ofBids(500, "c", 7));
+  @ParameterizedTest
+  @EnumSource(names = {"ARRAY", "JSON", "AVRO"})
+  void soDoesOneThatIsCutShort(BidResponses form) {
+    Job job = job(form.source(), BY_CAMPAIGN);
+    byte[] whole = form.write(ofBids(500, "c", 7));
     List<byte[]> values = new ArrayList<>(Collections.nCopies(5000, form.write(ofBids(1, "c", 7))));
     values.add(Arrays.copyOf(whole, whole.length - 1));
 
