@@ -158,7 +158,7 @@ public record Result(
       InputCounts own = InputCounts.total(bySource, subset.sources());
       long held = own.invalid().orElse(InvalidEvents.NONE).eventsIn(own.events());
       InvalidEvents.Count count = own.invalid().orElse(invalid).of(query);
-long invalidOnes = Math.max(0, count.rounded() - count.unselected());
+      long invalidOnes = Math.max(0, count.rounded() - count.unselected());
       counts.put(subset.name(), new SubsetCounts(held, invalidOnes, 0, 0));
     }
     return counts;

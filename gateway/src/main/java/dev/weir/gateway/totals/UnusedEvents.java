@@ -109,7 +109,8 @@ public record UnusedEvents(
   /** The same for a subset. */
   public LackingEvents counted(String subset) {
     SubsetCounts own = countsOf(subset);
-    return LackingEvents.among(own.events(), Math.min(own.invalid(), ownInvalid()), own.late() + own.wild());
+    return LackingEvents.among(
+        own.events(), Math.min(own.invalid(), ownInvalid()), own.late() + own.wild());
   }
 
   /** The invalid events that may pass the query's WHERE. */
