@@ -27,6 +27,7 @@ import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.scan.EventBatch;
@@ -66,6 +67,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that hold several events, from Kafka's batches to results and bills. */
 class ItemsTest {
@@ -232,7 +234,9 @@ class ItemsTest {
       }
       ExactTotals bill = billOf(job, job.queries().get(0), values);
       assertThat(firstMeasure(bill)).as("round %d", round).isEqualTo(truth);
-      assertThat(bill.invalid()).as("round %d", round).isEqualTo(invalid);
+      InvalidEvents.Count found = resultOf(job, values, null).invalidIn(job.queries().get(0));
+      assertThat(found.seen()).as("round %d", round).isEqualTo(invalid);
+      assertThat(found.rounded()).as("round %d", round).isEqualTo(bill.invalid());
     }
   }
 
@@ -463,7 +467,7 @@ class ItemsTest {
   }
 
   @Test
-  void aBillSetsInvalidRecordsAgainstRecordsAndNotItems() {
+  void aRecordThatIsCutOffEarlyMayHaveHeldMaxItems() {
     Job job = job(BidResponses.ARRAY.source(), BY_CAMPAIGN);
     List<byte[]> values =
         new ArrayList<>(Collections.nCopies(199, BidResponses.ARRAY.write(ofBids(10, "c", 1))));
@@ -471,7 +475,7 @@ class ItemsTest {
     var shortfalls = new BillShortfalls(List.of(billOf(job, job.queries().get(0), values)));
     shortfalls.requireWithin(0.006, Set.of());
     assertThatThrownBy(() -> shortfalls.requireWithin(0.004, Set.of()))
-        .hasMessageContaining("1 of the 200 events are invalid");
+        .hasMessageContaining("12 of the 2002 events are invalid");
   }
 
   /** All of a record's bids are for one campaign at one price, so its items err together. */
@@ -651,5 +655,71 @@ class ItemsTest {
     assertThatThrownBy(() -> job(text, "v, COUNT(*) AS n | v"))
         .isInstanceOf(SetupException.class)
         .hasMessageContaining(remedy);
+  }
+
+  private static boolean isRefused(ExactTotals bill) {
+    try {
+      new BillShortfalls(List.of(bill)).requireWithin(0.001, List.of());
+      return false;
+    } catch (SetupException refused) {
+      return true;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRecordThatCannotBeUsedWeighsAsAllItsItems(BidResponses form) {
+    Job job = job(form.source(), BY_CAMPAIGN);
+    Query query = job.queries().get(0);
+    for (int items : new int[] {MAX_ITEMS + 1, 500}) {
+      List<byte[]> values =
+          new ArrayList<>(Collections.nCopies(5000, form.write(ofBids(10, "c", 7))));
+      values.add(form.write(ofBids(items, "c", 7)));
+
+      Result result = resultOf(job, values, null);
+
+      assertThat(result.invalidIn(query).rounded()).isEqualTo(items);
+      assertThat(result.invalid().eventsIn(result.events())).isEqualTo(50_000 + items);
+      assertThat(isRefused(billOf(job, query, values))).isEqualTo(items == 500);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ARRAY", "JSON", "AVRO"})
+  void soDoesOneThatIsCutShort(BidResponses form) {
+    Job job = job(form.source(), BY_CAMPAIGN);
+    byte[] whole = form.write(ofBids(500, "c", 7));
+    List<byte[]> values = new ArrayList<>(Collections.nCopies(5000, form.write(ofBids(1, "c", 7))));
+    values.add(Arrays.copyOf(whole, whole.length - 1));
+
+    ExactTotals bill = billOf(job, job.queries().get(0), values);
+
+    assertThat(bill.invalid()).isBetween(500L, 501L);
+    assertThat(isRefused(bill)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a[0].v", "m.v", "m.x[1].v"})
+  void anItemRepeatsOnlyWhatFieldsReadOfItsRecord(String path) {
+    String many = String.join(",", Collections.nCopies(100_000, "1"));
+    String text =
+        "{'m':{'v':1,'big':[%s],'x':[[%s],{'w':[%s],'v':2}],'v':2},'a':[{'b':[%s],'v':2}]}"
+            .formatted(many, many, many, many);
+    String source = source("a[].b[]", path).replace("max_items: 3", "max_items: 100000");
+
+    assertThat(read(source, text.replace('\'', '"').getBytes(UTF_8))).isEqualTo("200000");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"JSON", "AVRO", "PROTOBUF"})
+  void aRecordWhoseItemsShareTooMuchIsInvalid(BidResponses form) {
+    Job job = job(form.source().replace("max_items: " + MAX_ITEMS, "max_items: 9000"), BY_CAMPAIGN);
+    Response usual = ofBids(9000, "c", 7);
+    String huge = "x".repeat(60_000);
+
+    resultOf(job, List.of(form.write(new Response(huge, usual.seats()))), null);
+    resultOf(job, List.of(form.write(usual)), huge);
+
+    assertThat(reasons).hasSize(2).allMatch(reason -> reason.contains("share over 512 MiB"));
   }
 }
