@@ -107,6 +107,9 @@ final class ApplyCommand implements Callable<Integer> {
       history.versions().forEach(version -> System.out.println(describe(version)));
       return 0;
     }
+    if (given != null && !given.equals(history.latest().jobFile())) {
+      JobChanger.requireShards(history, given);
+    }
     if (given != null && !isForced && !given.equals(history.latest().jobFile())) {
       Job next = JobFile.parse(given);
       try (TableTrial tables = new TableTrial(settings, next)) {

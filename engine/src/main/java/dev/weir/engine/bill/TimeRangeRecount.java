@@ -2,12 +2,14 @@ package dev.weir.engine.bill;
 
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.Sources;
+import dev.weir.core.job.Unique;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
@@ -201,12 +203,20 @@ public final class TimeRangeRecount {
 
   private <T> T withInput(Function<Opened, T> work) {
     if (!history.versionsHere().contains(manifest)) {
+      JobManifest oldest = history.versions().get(0);
+      long beganMs = oldest.firstWindowMs() + ComposedQuery.leadInMs(history.outline(oldest));
       throw new Refusal(
           UnrecountableReason.INPUT_LOST,
           ("The time from %s cannot be recounted: the job was on another cluster until %s. Of that"
                   + " time, 'weir bill' has the whole quarters of an hour that were exact when they"
-                  + " were saved.")
-              .formatted(Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(history.movedMs())));
+                  + " were saved.%s")
+              .formatted(
+                  Instant.ofEpochMilli(fromMs),
+                  Instant.ofEpochMilli(history.movedMs()),
+                  fromMs < beganMs
+                      ? " The job began at %s, so give that as --from."
+                          .formatted(Instant.ofEpochMilli(beganMs))
+                      : ""));
     }
     try (Admin admin = ProvenAdmin.of(kafka);
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin, sources())) {
@@ -345,7 +355,20 @@ public final class TimeRangeRecount {
 
   private void requireAllKnown(Duplicates copies, long windowMs) {
     copies.obstacle().ifPresent(why -> refuse(List.of(windowMs), why));
-    if (!copies.isComplete(windowMs)) {
+    long withinMs = query.unique().map(Unique::withinMs).orElse(0L);
+    if (!copies.isComplete(windowMs) && windowMs - withinMs < history.movedMs()) {
+      throw new Refusal(
+          UnrecountableReason.INPUT_LOST,
+          ("The time from %s cannot be recounted: the query drops copies of earlier events, and"
+                  + " 'weir totals load' began the job here at %s without their ids. So its windows"
+                  + " until %s have no bill. A query without `unique` can bill that time, with its copies.")
+              .formatted(
+                  Instant.ofEpochMilli(windowMs),
+                  Instant.ofEpochMilli(history.movedMs()),
+                  Instant.ofEpochMilli(
+                      WindowArithmetic.ceiling(
+                          history.movedMs() + withinMs, job.windowLengthMs()))));
+    } else if (!copies.isComplete(windowMs)) {
       throw new Refusal(
           UnrecountableReason.INPUT_DELETED,
           ("The time from %s cannot be recounted: the query drops copies of earlier events, and some"

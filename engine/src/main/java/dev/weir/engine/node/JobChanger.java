@@ -128,7 +128,6 @@ public final class JobChanger {
     Job job = known.job(known.latest());
     Job wanted = JobBootstrap.givenJob(jobFile, any -> Optional.of(known));
     requireChangeable(known, wanted);
-    requireShards(known.latest(), wanted);
     TopicNames topics = new TopicNames(job.namespace());
     try (Admin admin = ProvenAdmin.of(kafka)) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());
@@ -246,6 +245,11 @@ public final class JobChanger {
             next.byArrival() || cut.isEmpty()
                 ? next.arrival()
                 : new JobManifest.Arrival(fromLogStart, cut));
+  }
+
+  /** Refuses a file that states fewer shards. An earlier version that comes back gets the job's. */
+  public static void requireShards(JobHistory known, String jobFile) {
+    requireShards(known.latest(), JobBootstrap.givenJob(jobFile, any -> Optional.of(known)));
   }
 
   private static void requireShards(JobManifest latest, Job wanted) {

@@ -80,9 +80,13 @@ public final class PastRows {
             return instead.get().find(table, paneMs);
           }
           PastRows past = byId.computeIfAbsent(table.id(), any -> new PastRows(kafka, table, room));
-          return guesses && past.find(paneMs).isEmpty() && !past.isGone(paneMs)
-              ? new TableRows(table)
-              : past.require(paneMs);
+          if (guesses && past.find(paneMs).isEmpty() && !past.isGone(paneMs)) {
+            return new TableRows(table);
+          }
+          TableRows recorded = past.require(paneMs);
+          return instead.isPresent() && instead.get().isMisread(recorded, paneMs)
+              ? instead.get().find(table, paneMs)
+              : recorded;
         });
   }
 

@@ -11,6 +11,7 @@ import dev.weir.query.table.RowsOfPanes;
 import dev.weir.query.table.TableRows;
 import dev.weir.query.table.TableStep;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
         if (found.isEmpty() && !recorded.isGone(paneMs)) {
           unsettledFromMs = paneMs;
         }
-        return found;
+        return found.filter(rows -> !isMisread(rows, paneMs));
       } catch (AuthorizationException hidden) {
         unsettledFromMs = Long.MIN_VALUE;
         return Optional.empty();
@@ -143,6 +144,9 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
   private final Map<String, PastRows> histories = new ConcurrentHashMap<>();
   private final Map<FollowedTable, String> ids = new ConcurrentHashMap<>();
 
+  private final Map<TableRows, Boolean> hasHadMark =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   /** For some jobs' tables. The history is that of their namespace, if there is one. */
   public RowsOfTheTime(KafkaSettings kafka, Optional<JobHistory> history, List<Job> asking) {
     this.kafka = kafka;
@@ -160,6 +164,13 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
   /** Whether a job's histories of its tables are unverified in a pane. */
   static boolean isWrong(JobHistory history, long paneMs) {
     return history.unverified().has(Misreading.WRONG_ROW, history.at(paneMs).jobVersion(), paneMs);
+  }
+
+  /** Whether recorded rows are unverified in a pane, and show that they were misread. */
+  boolean isMisread(TableRows recorded, long paneMs) {
+    JobHistory job = history.orElseThrow();
+    return job.unverified().has(Misreading.UNSENT_COLUMN, job.at(paneMs).jobVersion(), paneMs)
+        && hasHadMark.computeIfAbsent(recorded, TableRows::hasHadMark);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.weir.engine.table;
 import static dev.weir.engine.table.TableSimulation.NO_ROW;
 import static dev.weir.engine.table.TableSimulation.PANE_MS;
 import static dev.weir.engine.table.TableSimulation.UNKNOWN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -313,6 +314,21 @@ class TableCopierTest {
     site.writeAsFormat5(rowOfKey("7"));
 
     assertThat(site.ownersOf("7")).containsExactly(UNKNOWN);
+  }
+
+  @Test
+  void theHistoryStillShowsThatItHadSuchAMarkSoThatNoBillBelievesIt() {
+    site.put("7", "7", "zeta");
+    site.settle();
+    assertThat(site.history.rows().hasHadMark()).isFalse();
+    RowChange row = rowOfKey("7");
+    String cells =
+        new String(row.cells(), ISO_8859_1).replace("zeta", "__debezium_unavailable_value");
+
+    site.writeAsFormat5(new RowChange(row.recordKey(), cells.getBytes(ISO_8859_1), 0));
+
+    assertThat(site.ownersOf("7")).containsExactly("zeta");
+    assertThat(site.history.rows().hasHadMark()).isTrue();
   }
 
   @Test

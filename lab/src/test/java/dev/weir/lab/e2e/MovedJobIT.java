@@ -25,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,8 @@ class MovedJobIT {
           .untilAsserted(
               () -> assertThat(exact(totals(port, firstMs, endMs))).isEqualTo(truth(endMs)));
       assertThat(bill(moved, firstMs, endMs)).isEqualTo(truth(endMs));
+      assertThat(refusal(moved, "bill", range(moved, firstMs - 900_000, endMs)))
+          .contains("The job began at " + Instant.ofEpochMilli(firstMs));
       assertThat(refusal(moved, "recount", range(moved, firstMs, endMs)))
           .contains("another cluster");
       put(moved, limits, "c1", "{\"most\":1}");
@@ -246,7 +249,7 @@ class MovedJobIT {
 
       long endMs = awaitBill(moved, firstMs, Map.of("cahead", 14L, "cbehind", 7L));
       assertThat(refusal(moved, "recount --query once", range(moved, fromMs, endMs)))
-          .contains("drops copies of earlier events");
+          .contains("drops copies of earlier events", "weir totals load");
     }
   }
 

@@ -124,6 +124,26 @@ class RaisedShardsIT {
     }
   }
 
+  @Test
+  void anEarlierVersionComesBackOnTheRaisedShardsThoughItsFileWouldBeRefused() throws Exception {
+    try (Site site = new Site(folder, "30s", JobFile.defaultText())) {
+      site.createInput(2, "LogAppendTime");
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      String raised = site.jobText().replace("shards: 2", "shards: 3").replace("1%\n", "2%\n");
+      Site.succeed(site.start("apply", "--job", site.write("raised.yaml", raised)));
+      MistakesIT.assertExplained(
+          site.start("apply", "--job", site.write("first.yaml", site.jobText())), "shards");
+
+      site.run("apply", "--back-to", 1);
+
+      JobManifest latest = JobManifest.read(site.kafka(), site.topics()).orElseThrow();
+      assertThat(latest.jobFile()).isEqualTo(site.jobText());
+      assertThat(latest.shards()).isEqualTo(3);
+      site.awaitWindowsPast(latest.firstWindowMs() + Site.WINDOW_MS);
+    }
+  }
+
   private static void assertTotal(Site site, int port, long fromMs, long toMs) {
     long impressions =
         BillsIT.recountAndBill(site, "--query", "pacing", "--from", fromMs, "--to", toMs)

@@ -9,7 +9,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The patterns of TO_TIMESTAMP of which releases before format 6 could pass over some part. */
+/** The patterns of TO_TIMESTAMP that earlier releases could misread. */
 final class OlderTimePatterns {
 
   private static final Pattern TOKEN = Pattern.compile("'(?:[^']|'')*+'|\\w*\\(|[),]");
@@ -24,9 +24,18 @@ final class OlderTimePatterns {
   private static final Pattern WHOLE =
       Pattern.compile("%1$s(%2$s[XxZO]?)?|[yu]M?|(Md)?(%2$s)?".formatted(DATE, TIME));
 
+  /** A month, a day of the week, a half of the day or a zone, in letters. */
+  private static final Pattern NAME = Pattern.compile("MMM|LLL|[EaBz]");
+
   private OlderTimePatterns() {}
 
-  /** For an expression as its formula prints it. */
+  /** Up to format 6, a name in another case than the usual made the time null. */
+  static boolean readsAName(String expression) {
+    return patternsIn(expression).stream()
+        .anyMatch(each -> NAME.matcher(each.replaceAll("''.*?''", " ")).find());
+  }
+
+  /** Up to format 5. It takes an expression as its formula prints it. */
   static boolean mayDropAPart(String expression) {
     return patternsIn(expression).stream().anyMatch(each -> !isWhole(each));
   }

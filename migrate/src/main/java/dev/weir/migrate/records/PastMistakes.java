@@ -86,11 +86,41 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
   private static Set<Misreading> causes(JobManifest version, Job outline, Query query) {
     Set<Misreading> causes = EnumSet.noneOf(Misreading.class);
     causes.addAll(outline.misreadings().getOrDefault(query.name(), Set.of()));
-    if (version.format() > 5) {
-      return causes; // Only those that its file has kept.
+    List<String> formulas =
+        new Validity(outline)
+            .fieldsReadBy(query)
+            .flatMap(field -> field.computation().stream())
+            .map(computation -> computation.formula().toString())
+            .toList();
+    if (version.format() <= 6) {
+      addUpToFormat6(outline, query, formulas, causes);
     }
+    if (version.format() <= 5) {
+      addUpToFormat5(version, outline, query, formulas, causes);
+    }
+    return causes;
+  }
+
+  private static void addUpToFormat6(
+      Job outline, Query query, List<String> formulas, Set<Misreading> causes) {
+    if (query.unique().isPresent()
+        && sourcesOf(outline, query)
+            .anyMatch(its -> its.encoding().kind() == Encoding.Kind.PROTOBUF)) {
+      causes.add(Misreading.DEFAULT_AS_ID);
+    }
+    if (formulas.stream().anyMatch(OlderTimePatterns::readsAName)) {
+      causes.add(Misreading.CASE_OF_TIME);
+    }
+  }
+
+  private static void addUpToFormat5(
+      JobManifest version,
+      Job outline,
+      Query query,
+      List<String> formulas,
+      Set<Misreading> causes) {
     if (!FollowedTable.joinedBy(outline, query).isEmpty()) {
-      causes.add(Misreading.WRONG_ROW);
+      causes.add(version.format() < 5 ? Misreading.WRONG_ROW : Misreading.UNSENT_COLUMN);
     }
     if (sourcesOf(outline, query).anyMatch(its -> its.encoding().registry().isPresent())) {
       causes.add(Misreading.REGISTERED_SCHEMA);
@@ -101,12 +131,6 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
     if (version.format() < 4 && version.arrival() != null) {
       causes.add(Misreading.UNCERTAIN_CUT);
     }
-    List<String> formulas =
-        new Validity(outline)
-            .fieldsReadBy(query)
-            .flatMap(field -> field.computation().stream())
-            .map(computation -> computation.formula().toString())
-            .toList();
     if (!formulas.isEmpty() && ANTI_JOIN.matcher(version.jobFile()).find()) {
       causes.add(Misreading.ALIAS_BEFORE_JOIN);
     }
@@ -114,7 +138,6 @@ public final class PastMistakes implements UnverifiedWindows.Judge {
         && formulas.stream().anyMatch(OlderTimePatterns::mayDropAPart)) {
       causes.add(Misreading.PATTERN_WITH_GAPS);
     }
-    return causes;
   }
 
   private static Stream<Job> sourcesOf(Job job, Query query) {

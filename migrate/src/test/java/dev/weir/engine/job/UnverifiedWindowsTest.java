@@ -55,7 +55,7 @@ class UnverifiedWindowsTest {
           """
           4 | COUNT(*) FROM t |
           4 | COUNT(*) FROM t JOIN owners ON g = owners.id | WRONG_ROW
-          5 | COUNT(*) FROM t JOIN owners ON g = owners.id | WRONG_ROW
+          5 | COUNT(*) FROM t JOIN owners ON g = owners.id | UNSENT_COLUMN
           6 | COUNT(*) FROM t JOIN owners ON g = owners.id |
           5 | COUNT(*) FROM t |
           5 | COUNT(*) FROM t WHERE maybe = 'x' | JSON_IN_TEXT
@@ -65,10 +65,12 @@ class UnverifiedWindowsTest {
           5 | COUNT(*) FROM t ANTI JOIN fixed ON g = fixed.id | ALIAS_BEFORE_JOIN
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd hh:mm') > a | PATTERN_WITH_GAPS
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'YYYY-MM-dd') > a | PATTERN_WITH_GAPS
-          5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'dd/MM/yyyy hh:mm a') > a |
+          5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'dd/MM/yyyy hh:mm a') > a | CASE_OF_TIME
+          6 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'dd-MMM-yyyy') > a | CASE_OF_TIME
+          6 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd ''at'' HH:mm') > a |
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd''T''HH:mm:ss.SSS') > a |
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM-dd''T''HH:mm:ssXXX') > a |
-          5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'dd/MMM/yyyy:HH:mm:ss Z') > a |
+          5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'dd/MM/yyyy:HH:mm:ss Z') > a |
           5 | COUNT(*) FROM t WHERE TO_TIMESTAMP(g, 'yyyy-MM') > a |
           5 | COUNT(*) FROM t WHERE DATE_FORMAT(TO_TIMESTAMP(g), 'HH') = '07' |
           5 | COUNT(*) FROM t WHERE DATE_FORMAT(TO_TIMESTAMP_LTZ(CAST(g AS BIGINT), 3), 'hh') = '07' |
@@ -94,6 +96,28 @@ class UnverifiedWindowsTest {
 
     assertThat(upgraded(settings, JOIN, format, 0, 50_000).unverified().anyIn("p", 1, 0, 1))
         .isEqualTo(isUnverified);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"protobuf, 6, true", "avro, 6, false", "protobuf, 7, false"})
+  void soIsOneThatDroppedCopiesOfProtobufEvents(String encoding, int format, boolean isUnverified) {
+    String file =
+        """
+        topic: t
+        format: %s
+        registry: http://localhost:1
+        fields: {id: {type: integer}}
+        queries:
+          all: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)"}
+          once:
+            unique: {field: id, within: 1m}
+            sql: SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)
+        """;
+    var unverified =
+        JobHistory.of(List.of(manifest(file.formatted(encoding), format, 0))).unverified();
+
+    assertThat(unverified.anyIn("once", 1, 0, 1)).isEqualTo(isUnverified);
+    assertThat(unverified.anyIn("all", 1, 0, 1)).isFalse();
   }
 
   @ParameterizedTest

@@ -39,6 +39,11 @@ public final class OpaqueText {
         && isUnavailable(new String(buffer, start, end - start, ISO_8859_1));
   }
 
+  /** Whether a mark is anywhere in some UTF-8. */
+  public static boolean holdsMark(byte[] text) {
+    return MARKS.stream().anyMatch(new String(text, ISO_8859_1)::contains);
+  }
+
   private static boolean mayBeMark(int length) {
     return (LENGTHS >> length & 1) != 0 && length < 2 * Long.SIZE;
   }

@@ -3,6 +3,7 @@ package dev.weir.query.table;
 import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupColumn;
 import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.query.format.OpaqueText;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -248,6 +249,11 @@ public final class TableRows {
   public byte[] rowOf(byte[] recordKey) {
     int current = currentOf(recordKey);
     return current == NONE ? null : cellsOf(current);
+  }
+
+  /** Whether any row has had Debezium's mark for an unsent column as a value. */
+  public boolean hasHadMark() {
+    return IntStream.range(0, versions).mapToObj(this::cellsOf).anyMatch(OpaqueText::holdsMark);
   }
 
   /** A row's join key, unless that has a null or bad cell, so that no event can find it. */
