@@ -99,13 +99,13 @@ class UnverifiedWindowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"protobuf, 6, true", "avro, 6, false", "protobuf, 7, false"})
-  void soIsOneThatDroppedCopiesOfProtobufEvents(String encoding, int format, boolean isUnverified) {
+  @CsvSource({"true, 6, true", "false, 6, false", "true, 7, false"})
+  void soIsOneThatDroppedCopiesOfProtobufEvents(
+      boolean isProtobuf, int format, boolean isUnverified) {
     String file =
         """
         topic: t
-        format: %s
-        registry: http://localhost:1
+        %s
         fields: {id: {type: integer}}
         queries:
           all: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)"}
@@ -113,6 +113,10 @@ class UnverifiedWindowsTest {
             unique: {field: id, within: 1m}
             sql: SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)
         """;
+    String encoding =
+        isProtobuf
+            ? "format: protobuf\nschema: 'syntax = \"proto3\"; message E { int64 id = 1; }'"
+            : "";
     var unverified =
         JobHistory.of(List.of(manifest(file.formatted(encoding), format, 0))).unverified();
 
