@@ -126,7 +126,7 @@ class RaisedShardsIT {
 
   @Test
   void anEarlierVersionComesBackOnTheRaisedShardsThoughItsFileWouldBeRefused() throws Exception {
-    try (Site site = new Site(folder, "30s", JobFile.defaultText())) {
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + "\nshards: 2\n")) {
       site.createInput(2, "LogAppendTime");
       site.startNode();
       site.awaitWindows(windows -> !windows.isEmpty());
