@@ -48,6 +48,7 @@ public final class PatientSelector implements Selectable {
   private static final class Link {
     final InetSocketAddress address;
     final Handshakes handshakes;
+    final BrokerPresence broker;
     final String channel;
 
     /** Null while the client has given it up. */
@@ -66,10 +67,32 @@ public final class PatientSelector implements Selectable {
     /** Those of the owed answers that are to requests of an attempt that was given up. */
     int unwantedAnswers;
 
+    /** When it last brought a byte, or began to owe an answer. */
+    long heardMs;
+
+    /** What has come of an answer that is not yet whole. */
+    int unfinishedBytes;
+
     Link(InetSocketAddress address, String channel) {
       this.address = address;
       this.channel = channel;
       handshakes = Handshakes.with(address);
+      broker = BrokerPresence.at(address);
+    }
+
+    void heard(long nowMs) {
+      heardMs = nowMs;
+      broker.heard(nowMs);
+    }
+
+    /** Whether the client waits for it. A handshake has a patience of its own. */
+    boolean isAwaited() {
+      return node != null && hasAnswered && owedAnswers > unwantedAnswers;
+    }
+
+    SlowRequests.Waiting waiting(long nowMs) {
+      long silentMs = nowMs - Math.max(heardMs, broker.heardMs());
+      return new SlowRequests.Waiting(node, nowMs - heardMs, silentMs);
     }
   }
 
@@ -94,6 +117,9 @@ public final class PatientSelector implements Selectable {
   private volatile BooleanSupplier admission = () -> true;
   private boolean isHoldingBack;
 
+  /** Null if the client's own timeouts decide. */
+  private volatile SlowRequests slow;
+
   public PatientSelector(Selector sockets, Time time) {
     this(sockets, time, null);
   }
@@ -116,7 +142,7 @@ public final class PatientSelector implements Selectable {
         Link link = new Link((InetSocketAddress) address, channel.id());
         give(link, channel.id());
         link.hasBegun = true;
-        link.beganMs = time.hiResClockMs();
+        link.beganMs = link.heardMs = time.hiResClockMs();
         link.isEstablished = link.isAnnounced = channel.isConnected();
         link.owedAnswers = owedBeforeAdoption.applyAsInt(channel.id());
       } catch (IOException closed) {
@@ -184,6 +210,9 @@ public final class PatientSelector implements Selectable {
     endedSincePoll.remove(node);
     Link link = byNode.remove(node);
     if (link != null) {
+      if (slow != null && link.isAwaited()) {
+        slow.dropped(node, time.hiResClockMs());
+      }
       link.node = null;
       link.unwantedAnswers = link.owedAnswers;
       if (link.hasAnswered || !link.isEstablished) {
@@ -195,6 +224,10 @@ public final class PatientSelector implements Selectable {
   @Override
   public void close() {
     unsettled.forEach(link -> link.handshakes.forget(link));
+    if (slow != null) {
+      slow.close();
+      slow = null;
+    }
     if (home == null) {
       sockets.close();
       return;
@@ -214,6 +247,11 @@ public final class PatientSelector implements Selectable {
   /** See {@link StockClients#admitConnections}. For any thread. */
   void admitWhen(BooleanSupplier condition) {
     admission = condition;
+  }
+
+  /** For any thread. It is closed with the client. */
+  void judgeBy(SlowRequests rule) {
+    slow = rule;
   }
 
   void returnsTo(SpareConnections spares) {
@@ -237,7 +275,9 @@ public final class PatientSelector implements Selectable {
     adopt();
     Link link = byNode.get(send.destinationId());
     if (link != null) {
-      link.owedAnswers++;
+      if (link.owedAnswers++ == 0) {
+        link.heardMs = time.hiResClockMs();
+      }
       BrokerTraffic.SENT.add(Integer.parseInt(link.node), send.size());
       sockets.send(new NetworkSend(link.channel, send.send()));
     }
@@ -255,7 +295,7 @@ public final class PatientSelector implements Selectable {
     for (Link link : List.copyOf(unsettled)) {
       waitMs = Math.min(waitMs, advance(link));
     }
-    sockets.poll(endedSincePoll.isEmpty() ? waitMs : 0);
+    sockets.poll(endedSincePoll.isEmpty() ? Math.min(waitMs, untilLookMs()) : 0);
     sockets
         .connected()
         .forEach(channel -> linkOf(channel).ifPresent(link -> link.isEstablished = true));
@@ -265,6 +305,39 @@ public final class PatientSelector implements Selectable {
     List.copyOf(unsettled).forEach(this::settle);
     disconnected.putAll(endedSincePoll);
     endedSincePoll.clear();
+    lookAtAwaited();
+  }
+
+  private long untilLookMs() {
+    long leastMs = Long.MAX_VALUE;
+    if (slow != null) {
+      long nowMs = time.hiResClockMs();
+      for (Link link : byNode.values()) {
+        if (link.isAwaited()) {
+          leastMs = Math.min(leastMs, slow.untilLookMs(link.waiting(nowMs)));
+        }
+      }
+    }
+    return leastMs;
+  }
+
+  /** Any client notes the bytes that come, since they tell others that the broker is alive. */
+  private void lookAtAwaited() {
+    long nowMs = time.hiResClockMs();
+    for (Link link : byNode.values()) {
+      if (link.isAwaited()) {
+        KafkaChannel channel = sockets.channel(link.channel);
+        NetworkReceive next = channel == null ? null : channel.currentReceive();
+        int bytes = next == null ? 0 : next.bytesRead();
+        if (bytes > link.unfinishedBytes) {
+          link.heard(nowMs);
+        }
+        link.unfinishedBytes = bytes;
+        if (slow != null) {
+          slow.look(link.waiting(nowMs), nowMs);
+        }
+      }
+    }
   }
 
   /** Begins a connection if its turn has come, and says how long a poll may wait. */
@@ -318,6 +391,8 @@ public final class PatientSelector implements Selectable {
 
   private void hear(Link link, NetworkReceive answer) {
     KafkaSilence.noteAnswer();
+    link.heard(time.hiResClockMs());
+    link.unfinishedBytes = 0;
     if (!link.hasAnswered) {
       link.hasAnswered = true;
       link.handshakes.done(link, link.beganMs, time.hiResClockMs());

@@ -1,5 +1,5 @@
 /**
- * Producers that send whole record batches, which Kafka's public producer cannot do. The load
- * generators use them to spend less CPU on each event. No node does.
+ * Opens Weir's producers, and sends whole record batches, which Kafka's public producer cannot do.
+ * Results and the load generators use those to spend less CPU on each record.
  */
 package dev.weir.kafka.produce;
