@@ -55,23 +55,7 @@ public final class KafkaSettings {
 
   private static final SharedClients.Kind<Producer<byte[], byte[]>> PROMPT_PRODUCER =
       new SharedClients.Kind<>(
-          kafka ->
-              kafka.producer(
-                  Map.of(
-                      "acks",
-                      "all",
-                      "enable.idempotence",
-                      false,
-                      "linger.ms",
-                      0,
-                      "max.block.ms",
-                      3000,
-                      "delivery.timeout.ms",
-                      3000,
-                      "metadata.max.age.ms",
-                      2000,
-                      "max.request.size",
-                      TopicNames.LARGEST_RECORD_BYTES)),
+          kafka -> kafka.producer(ProducerKind.prompt(Duration.ofSeconds(3)).settings()),
           producer -> producer.close(Duration.ZERO));
 
   private final SharedClients shared = new SharedClients(this);
@@ -228,7 +212,7 @@ public final class KafkaSettings {
         new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
-  /** A shared producer that gives a record up after a few seconds, and may write it twice. */
+  /** A shared producer for small records. It gives one up after 3 s, and may write it twice. */
   public Producer<byte[], byte[]> promptProducer() {
     return shared.leased(PROMPT_PRODUCER, Producer.class);
   }

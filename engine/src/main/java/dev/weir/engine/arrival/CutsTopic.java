@@ -1,5 +1,7 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.CutSchedule;
 import dev.weir.core.arrival.NodeSightings;
@@ -61,26 +63,7 @@ final class CutsTopic implements WorkerThread.Task {
         () -> new PastCuts(() -> reader(setup, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
     past = readings.get();
     backlog = new BacklogCuts(readings, this::accepted, backlogReader);
-    // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.
-    producer =
-        kafka.producer(
-            Map.of(
-                "acks",
-                "all",
-                "enable.idempotence",
-                false,
-                "max.in.flight.requests.per.connection",
-                1,
-                "delivery.timeout.ms",
-                Integer.MAX_VALUE,
-                "max.block.ms",
-                Integer.MAX_VALUE,
-                "metadata.max.idle.ms",
-                Integer.MAX_VALUE,
-                "compression.type",
-                "lz4",
-                "linger.ms",
-                0));
+    producer = Producers.open(kafka, ProducerKind.IN_ORDER.compressed("lz4"));
   }
 
   private CutsTopicReader reader(InputSourceContext setup, int cutsAtATime) {

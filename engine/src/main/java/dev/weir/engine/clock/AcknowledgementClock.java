@@ -2,6 +2,8 @@ package dev.weir.engine.clock;
 
 import static dev.weir.engine.clock.ClockOffsetEstimator.monotonicMs;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.engine.BrokerStalls;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
@@ -69,15 +71,7 @@ public final class AcknowledgementClock implements LogClock {
   public AcknowledgementClock(KafkaSettings kafka, Admin admin, TopicNames topics) {
     topic = topics.status();
     votes = () -> new ClockVote(kafka, admin, topics);
-    producer =
-        kafka.producer(
-            Map.of(
-                "acks", "1",
-                "enable.idempotence", false,
-                "linger.ms", 0,
-                "max.block.ms", 2000,
-                "request.timeout.ms", 1500,
-                "delivery.timeout.ms", 2000));
+    producer = Producers.open(kafka, ProducerKind.UNREPLICATED);
   }
 
   @Override

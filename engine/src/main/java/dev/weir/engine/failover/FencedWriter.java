@@ -1,5 +1,6 @@
 package dev.weir.engine.failover;
 
+import dev.weir.kafka.produce.Producers;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -67,7 +68,7 @@ public final class FencedWriter implements AutoCloseable {
 
   /** Asks Kafka nothing yet. Each new producer takes the {@code timeouts} as they then are. */
   public FencedWriter(KafkaSettings kafka, TransactionalId id, Supplier<WriterTimeouts> timeouts) {
-    this(kafka, id, timeouts, id.newClaimFailures(), KafkaSettings::producer);
+    this(kafka, id, timeouts, id.newClaimFailures(), Producers::transactional);
   }
 
   FencedWriter(

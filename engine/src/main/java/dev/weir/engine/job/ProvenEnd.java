@@ -2,6 +2,8 @@ package dev.weir.engine.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
@@ -21,14 +23,7 @@ public record ProvenEnd(TopicPartition partition, long offset) {
   /** Every reader of the job's topics passes over it. */
   private static final byte[] PROBE = "{\"probe\":true}".getBytes(UTF_8);
 
-  private static final Map<String, Object> SETTINGS =
-      Map.of(
-          "acks", "all",
-          "enable.idempotence", false,
-          "linger.ms", 0,
-          "request.timeout.ms", 3000,
-          "delivery.timeout.ms", 6000,
-          "max.block.ms", 6000);
+  private static final ProducerKind PRODUCER = ProducerKind.prompt(Duration.ofSeconds(6));
 
   /** Writes a record there, and throws a KafkaException if it cannot. */
   public static ProvenEnd of(KafkaSettings kafka, TopicPartition partition) {
@@ -41,7 +36,7 @@ public record ProvenEnd(TopicPartition partition, long offset) {
   }
 
   private static ProvenEnd of(KafkaSettings kafka, TopicPartition partition, byte[] key) {
-    Producer<byte[], byte[]> producer = kafka.producer(SETTINGS);
+    Producer<byte[], byte[]> producer = Producers.open(kafka, PRODUCER);
     try {
       return of(producer, partition, key);
     } finally {

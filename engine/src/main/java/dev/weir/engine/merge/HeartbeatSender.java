@@ -1,5 +1,10 @@
 package dev.weir.engine.merge;
 
+import dev.weir.kafka.connect.StockClients;
+import org.apache.kafka.clients.producer.Producer;
+import java.time.Duration;
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.engine.NodeContext;
@@ -11,16 +16,19 @@ import java.util.concurrent.Future;
 /**
  * Sends a replica's heartbeats. It has a thread of its own, so that a leader that is busy with a
  * large result or a slow commit is not taken for dead.
+ *
+ * <p>It has a producer of its own too, since a broker serves each connection in order. So no other
+ * write holds a heartbeat up, and a heartbeat that waits for partials to be replicated holds up no
+ * other. Kafka drops a silent follower only from partitions in which a write is waiting, and this
+ * way it drops one from all shards' partials at once.
  */
 final class HeartbeatSender implements WorkerThread.Task {
-
-  private static final long OVERDUE_MS = 900;
 
   private final NodeContext context;
   private final MergerReplica replica;
   private final KafkaShardLog log;
   private final int shard;
-  private long overdueAtMs;
+  private final Producer<byte[], byte[]> producer;
   private Future<?> last = CompletableFuture.completedFuture(null);
 
   HeartbeatSender(NodeContext context, MergerReplica replica, KafkaShardLog log, int shard) {
@@ -28,20 +36,14 @@ final class HeartbeatSender implements WorkerThread.Task {
     this.replica = replica;
     this.log = log;
     this.shard = shard;
+    producer = Producers.open(context.kafka(), ProducerKind.IN_ORDER);
   }
 
   @Override
   public void step() {
     WorkerThread.rest(replica.untilHeartbeatMs(log.nowMs()));
     if (last.isDone()) {
-      overdueAtMs = log.nowMs() + OVERDUE_MS;
       send(replica.heartbeat(log.nowMs()));
-    } else if (log.nowMs() >= overdueAtMs && replica.state().leads()) {
-      // Kafka drops a silent follower from the ISR only in partitions where a write is waiting. So
-      // the plan is written now too, or it would stall later and delay the partials behind it on
-      // the same connection.
-      overdueAtMs = Long.MAX_VALUE;
-      log.sendLastPlan();
     }
   }
 
@@ -49,17 +51,17 @@ final class HeartbeatSender implements WorkerThread.Task {
     String topic = context.topics().partials();
     var record = context.record(topic, shard, TopicNames.heartbeatKey(), heartbeat.toBytes());
     last =
-        context
-            .producer()
-            .send(
+        producer.send(
                 record,
                 (saved, error) -> {
                   if (error == null) {
-                    log.heartbeatWasSaved(log.nowMs() - heartbeat.sentMs());
+                    log.heartbeatWasSaved(log.nowMs() - heartbeat.sentMs(), StockClients.knownPartitions(producer, topic));
                   }
                 });
   }
 
   @Override
-  public void finish() {}
+  public void finish() {
+    producer.close(Duration.ZERO);
+  }
 }

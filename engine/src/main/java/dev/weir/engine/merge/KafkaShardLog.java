@@ -1,5 +1,10 @@
 package dev.weir.engine.merge;
 
+import org.apache.kafka.clients.producer.Producer;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
@@ -82,10 +87,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
   private final TransactionalId changersId;
 
+  /** Plans are large, and nothing may wait behind them. */
+  private volatile Producer<byte[], byte[]> planProducer;
+
   private final PlanSender plans = new PlanSender(this::sendPlan);
   private final PlanSender gapReports = new PlanSender(this::sendGaps);
   private final SumsSpool spool;
-  private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
+  private final AtomicReference<List<PartitionInfo>> heartbeatsLeaders = new AtomicReference<>(List.of());
   private final AtomicInteger heartbeats = new AtomicInteger();
   private final AtomicLongArray roundTripsMs = new AtomicLongArray(ROUND_TRIPS_KEPT);
   private final RestoreWatcher restores;
@@ -135,9 +143,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     receipts = new ReceiptWriter(context.kafka(), writer, results, this::nowMs);
   }
 
-  /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
-  void heartbeatWasSaved(long tookMs) {
-    heartbeatSaved.set(true);
+  /** Kafka has acknowledged a heartbeat, so its producer knows the leader. For any thread. */
+  void heartbeatWasSaved(long tookMs, List<PartitionInfo> leaders) {
+    heartbeatsLeaders.set(leaders);
     roundTripsMs.set(heartbeats.getAndUpdate(n -> (n + 1) % ROUND_TRIPS_KEPT), tookMs);
   }
 
@@ -200,14 +208,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (shard == 0) {
       changersId.keepKnown();
     }
-    if (heartbeatSaved.getAndSet(false)) {
-      follow(StockClients.knownPartitions(context.producer(), context.topics().partials()));
-    }
+    follow(heartbeatsLeaders.getAndSet(List.of()));
     boolean confirms = receipts.owesAny();
     if (confirms) {
       receipts.settle(Math.min(timeoutMs, RECEIPT_POLL_MS));
     }
-    consumer.poll(confirms ? 0 : timeoutMs, listener);
+    consumer.poll(confirms ? 0 : timeoutMs, unconfirmedClaim != NONE, listener);
     if (!writer.holdsClaim()) {
       unconfirmedClaim = NONE;
     } else if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
@@ -431,6 +437,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void announce(SamplePlan plan) {
+    if (planProducer == null) {
+      planProducer = Producers.open(context.kafka(), ProducerKind.IN_ORDER);
+    }
     plans.announce(plan.toBytes());
   }
 
@@ -439,20 +448,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     gapReports.announce(gaps.toBytes());
   }
 
-  /** For any thread. */
-  void sendLastPlan() {
-    plans.repeat();
+  private Future<?> sendPlan(byte[] plan) {
+    return planProducer.send(context.record(context.topics().plan(), shard, new byte[1], plan));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
-  private void sendPlan(byte[] plan) {
-    context.producer().send(context.record(context.topics().plan(), shard, new byte[1], plan));
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // A later report says the same.
-  private void sendGaps(byte[] gaps) {
+  private Future<?> sendGaps(byte[] gaps) {
     String topic = context.topics().rescue();
-    context
+    return context
         .producer()
         .send(context.record(topic, TopicNames.RESCUE_PROGRESS, TopicNames.gapsKey(), gaps));
   }
@@ -466,6 +468,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     input.close();
     plans.close();
     gapReports.close();
+    if (planProducer != null) {
+      planProducer.close(Duration.ZERO);
+    }
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }

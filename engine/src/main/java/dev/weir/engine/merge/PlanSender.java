@@ -1,5 +1,9 @@
 package dev.weir.engine.merge;
 
+import dev.weir.kafka.KafkaFutures;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import dev.weir.kafka.DaemonThreads;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -12,13 +16,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a shard's latest plan, or report of gaps, on a thread of its own. A producer blocks for as
- * long as its topic is absent, and results must not wait for a plan. For any thread.
+ * long as its topic is absent, and results must not wait for a plan. Each is saved before the next
+ * is sent, so a slow Kafka gets fewer of them, and never a queue of stale ones. For any thread.
  */
 final class PlanSender implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(PlanSender.class);
 
-  private final Consumer<byte[]> send;
+  private static final long LAST_PLAN_MS = 500;
+
+  private final Function<byte[], Future<?>> send;
+  private final AtomicReference<byte[]> unsent = new AtomicReference<>();
   private final ExecutorService thread =
       new ThreadPoolExecutor(
           1,
@@ -28,27 +36,22 @@ final class PlanSender implements AutoCloseable {
           new ArrayBlockingQueue<>(1),
           new DaemonThreads("weir-plan-sender"),
           new ThreadPoolExecutor.DiscardPolicy());
-  private volatile byte[] latest;
 
-  PlanSender(Consumer<byte[]> send) {
+  PlanSender(Function<byte[], Future<?>> send) {
     this.send = send;
   }
 
   void announce(byte[] plan) {
-    latest = plan;
-    repeat();
-  }
-
-  /** Sends the latest plan again, if there is one. */
-  void repeat() {
-    if (latest != null) {
-      thread.execute(this::sendLatest);
-    }
+    unsent.set(plan);
+    thread.execute(this::sendLatest);
   }
 
   private void sendLatest() {
+    byte[] plan = unsent.getAndSet(null);
     try {
-      send.accept(latest);
+      if (plan != null) {
+        KafkaFutures.await(send.apply(plan));
+      }
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("A plan is lost, which costs only accuracy", e);
     }
@@ -58,5 +61,13 @@ final class PlanSender implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdown();
+    try {
+      if (!thread.awaitTermination(LAST_PLAN_MS, TimeUnit.MILLISECONDS)) {
+        thread.shutdownNow();
+      }
+    } catch (InterruptedException e) {
+      thread.shutdownNow();
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a replica reads: its shard's ledger from the start, and then its partials and heartbeats
- * too.
+ * too. The ledger has a connection of its own, so that a claim or a commit is not seen late for
+ * being behind megabytes of partials.
  *
  * <p>A partition leader that is cut off from its cluster is deposed without knowing it. It fails
  * every write, so producers find its successor. But it goes on answering fetches, with nothing new,
@@ -56,12 +57,15 @@ final class ShardConsumer implements AutoCloseable {
   private final Ledger<PublicationLedger> ledger;
   private final TopicPartition partials;
   private final JobManifest version;
-  private TopicReader reader;
+  private TopicReader ledgerReader;
+  private TopicReader partialsReader;
+  private boolean followsPartials;
 
   /** The only broker that the consumer was told of; null if it has the user's whole list. */
   private Node enteredAt;
 
   private Node restartedFrom;
+  private Node partialsLeader;
   private long polledBytes;
 
   /** {@code readerFrom} makes a reader that first asks the brokers at some addresses. */
@@ -75,8 +79,9 @@ final class ShardConsumer implements AutoCloseable {
     this.readerFrom = readerFrom;
     ledger = ShardLedgers.of(topics, version, shard);
     partials = new TopicPartition(topics.partials(), shard);
-    reader = readerFrom.apply(bootstrap);
-    reader.readFrom(ledger.partition(), 0);
+    ledgerReader = readerFrom.apply(bootstrap);
+    ledgerReader.readFrom(ledger.partition(), 0);
+    partialsReader = readerFrom.apply(bootstrap);
   }
 
   static ShardConsumer open(
@@ -95,18 +100,28 @@ final class ShardConsumer implements AutoCloseable {
    */
   void savedBy(List<PartitionInfo> producersView) {
     Node leader = leaderIn(producersView);
-    Node own = leaderIn(reader.knownLeaders(producersView.get(0).topic()));
+    String topic = producersView.get(0).topic();
+    boolean isOfPartials = topic.equals(partials.topic());
+    Node own = leaderIn((isOfPartials ? partialsReader : ledgerReader).knownLeaders(topic));
     // A consumer that knows no leader will find one by itself, unless the only broker that it knows
     // has gone. It forgets all others whenever it has lost them all for a moment.
     boolean astray =
         own == null ? enteredAt != null && !enteredAt.equals(leader) : !own.equals(leader);
+    if (isOfPartials && leader != null && !leader.equals(partialsLeader)) {
+      // One broker leads both topics as a rule, so the ledger has probably moved too.
+      Node ofLedger = leaderIn(ledgerReader.knownLeaders(ledger.partition().topic()));
+      astray |= ofLedger != null && ofLedger.equals(partialsLeader);
+      partialsLeader = leader;
+    }
     if (leader == null || !astray) {
       restartedFrom = null;
     } else if (!leader.equals(restartedFrom)) {
       LOG.info(
           "Reading shard {} afresh, since broker {} leads it", partials.partition(), leader.id());
       enteredAt = restartedFrom = leader;
-      reader = reader.replaceWith(readerFrom.apply(KafkaInternalRules.address(leader)));
+      String address = KafkaInternalRules.address(leader);
+      ledgerReader = ledgerReader.replaceWith(readerFrom.apply(address));
+      partialsReader = partialsReader.replaceWith(readerFrom.apply(address));
     }
   }
 
@@ -124,33 +139,41 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   long ledgerEnd() {
-    return reader.end(ledger.partition());
+    return ledgerReader.end(ledger.partition());
   }
 
   long ledgerPosition() {
-    return reader.position(ledger.partition());
+    return ledgerReader.position(ledger.partition());
   }
 
   void expectClaimAt(long offset) {
-    ledger.expectClaimAt(offset, reader);
+    ledger.expectClaimAt(offset, ledgerReader);
   }
 
   void followPartials(long offset) {
-    reader.readFrom(partials, offset);
+    partialsReader.readFrom(partials, offset);
+    followsPartials = true;
   }
 
   void holdPartials(boolean hold) {
-    reader.hold(partials, hold);
+    partialsReader.hold(partials, hold);
   }
 
-  void poll(long timeoutMs, ShardLog.Listener listener) {
+  /** It waits for partials, unless it follows none yet or awaits its own claim. */
+  void poll(long timeoutMs, boolean awaitsClaim, ShardLog.Listener listener) {
     RecordSink sink =
         ledger.sink(
             listener::published,
             record -> inLedger(record, listener),
             record -> inPartials(record, listener),
             offset -> listener.partial(Optional.empty(), offset));
-    polledBytes = reader.step(sink, Duration.ofMillis(timeoutMs));
+    Duration wait = Duration.ofMillis(timeoutMs);
+    boolean awaitsLedger = !followsPartials || awaitsClaim;
+    // The ledger comes first, since what is published need not be added up.
+    polledBytes = ledgerReader.step(sink, awaitsLedger ? wait : Duration.ZERO);
+    if (followsPartials) {
+      polledBytes += partialsReader.step(sink, awaitsLedger || polledBytes > 0 ? Duration.ZERO : wait);
+    }
   }
 
   boolean mayBeBehind() {
@@ -159,7 +182,8 @@ final class ShardConsumer implements AutoCloseable {
 
   @Override
   public void close() {
-    reader.close();
+    ledgerReader.close();
+    partialsReader.close();
   }
 
   private void inLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {

@@ -1,5 +1,7 @@
 package dev.weir.engine.node;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.read.Reader;
@@ -47,10 +49,10 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
       ReaderCpuBudget cpu,
       GroupMembership.Offer offer,
       boolean isWarm) {
-    Producer<byte[], byte[]> control = RetryingProducers.forControl(node.kafka());
-    closers.push(() -> RetryingProducers.close(control));
-    Producer<byte[], byte[]> bulk = RetryingProducers.inOrder(node.kafka());
-    closers.push(() -> RetryingProducers.close(bulk));
+    Producer<byte[], byte[]> control = Producers.open(node.kafka(), ProducerKind.CONTROL);
+    closers.push(() -> Producers.closeSoon(control));
+    Producer<byte[], byte[]> bulk = Producers.open(node.kafka(), ProducerKind.BULK);
+    closers.push(() -> Producers.closeSoon(bulk));
     context = node.ofVersion(version, control, bulk);
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);

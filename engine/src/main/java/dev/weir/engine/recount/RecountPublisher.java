@@ -69,17 +69,6 @@ final class RecountPublisher implements AutoCloseable {
   private static final String THIN = "thin";
   private static final String CLAIM = "coordinator";
 
-  static final Map<String, Object> PRODUCER =
-      Map.ofEntries(
-          Map.entry("acks", "all"),
-          Map.entry("enable.idempotence", true),
-          Map.entry("request.timeout.ms", 5000),
-          Map.entry("delivery.timeout.ms", 15_000),
-          Map.entry("max.block.ms", 15_000),
-          Map.entry("compression.type", "lz4"),
-          Map.entry("batch.size", 256 << 10),
-          Map.entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES));
-
   /** How often it looks for reports and panes while it waits for results. */
   private static final long NEWS_MS = 50;
 

@@ -1,5 +1,7 @@
 package dev.weir.engine.recount;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
@@ -47,6 +49,9 @@ import org.slf4j.LoggerFactory;
 final class RecountScanWorker implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(RecountScanWorker.class);
+
+  private static final ProducerKind PRODUCER =
+      ProducerKind.once(Duration.ofSeconds(15)).compressed("lz4").inLargeBatches();
 
   private static final long PATIENCE_MS = 10_000;
   private static final long SHORTEST_IDLE_MS = 10_000;
@@ -148,7 +153,7 @@ final class RecountScanWorker implements WorkerThread.Task {
               (p, offset, why) -> noteInvalid(why));
     }
     if (input == null) {
-      producer = context.kafka().producer(RecountPublisher.PRODUCER);
+      producer = Producers.open(context.kafka(), PRODUCER);
       input = new RangeScanner(context.source(), job, PATIENCE_MS);
     }
     lackedSchemas.clear();

@@ -1,5 +1,7 @@
 package dev.weir.engine.table;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -40,25 +42,7 @@ final class StepWriter implements AutoCloseable {
     composer =
         new StepComposer(
             history, copier, StepComposer.Sizes.USUAL, firstPaneMs, hadHistory, host.spareBytes());
-    producer =
-        kafka.producer(
-            Map.of(
-                "acks",
-                "all",
-                "enable.idempotence",
-                false,
-                "linger.ms",
-                0,
-                "compression.type",
-                "lz4",
-                "max.block.ms",
-                2000,
-                "request.timeout.ms",
-                2000,
-                "delivery.timeout.ms",
-                2000,
-                "max.request.size",
-                TopicNames.LARGEST_RECORD_BYTES));
+    producer = Producers.open(kafka, ProducerKind.prompt(Duration.ofSeconds(2)).compressed("lz4"));
   }
 
   TableCopier copier() {

@@ -2,6 +2,8 @@ package dev.weir.engine.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,6 +22,7 @@ class PlanSenderTest {
               if (plan[0] == 9) {
                 lastSent.complete(plan[0]);
               }
+              return topicIsBack;
             })) {
       for (byte number = 0; number <= 9; number++) {
         plans.announce(new byte[] {number});
@@ -28,5 +31,28 @@ class PlanSenderTest {
 
       assertThat(lastSent.join()).isEqualTo((byte) 9);
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void whileOnePlanIsUnsavedOnlyTheLatestWaitsAndNoneIsSentTwice() throws InterruptedException {
+    CompletableFuture<Void> saved = new CompletableFuture<>();
+    BlockingQueue<Byte> sent = new LinkedBlockingQueue<>();
+    try (PlanSender plans =
+        new PlanSender(
+            plan -> {
+              sent.add(plan[0]);
+              return saved;
+            })) {
+      plans.announce(new byte[] {0});
+      assertThat(sent.take()).isZero();
+      for (byte number = 1; number <= 9; number++) {
+        plans.announce(new byte[] {number});
+      }
+      saved.complete(null);
+
+      assertThat(sent.take()).isEqualTo((byte) 9);
+    }
+    assertThat(sent).isEmpty();
   }
 }

@@ -42,31 +42,58 @@ class ShardConsumerTest {
   private final List<LargestEventsReport> recounts = new ArrayList<>();
   private final List<Long> partialOffsets = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();
-  private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
+  private final Map<String, MockConsumer<byte[], byte[]>> ledgerReaders = new HashMap<>();
+  private final Map<String, MockConsumer<byte[], byte[]>> partialsReaders = new HashMap<>();
+  private int readersMade;
   private final ShardConsumer log =
       new ShardConsumer(this::readerFrom, "any:9092", TOPICS, 0, VERSION);
 
   @Test
   void aReplicaThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {
     log.followPartials(40);
-    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+    ledgerReaders.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
     claim("any:9092", 0, "first");
-    log.poll(0, new Ear());
+    log.poll(0, false, new Ear());
 
     log.savedBy(ledBy(SUCCESSOR));
     claim("successor:9092", 0, "first");
     claim("successor:9092", 1, "second");
-    log.poll(0, new Ear());
+    log.poll(0, false, new Ear());
 
     assertThat(claimants).containsExactly("first", "second");
-    assertThat(consumers.get("any:9092").closed()).isTrue();
-    assertThat(consumers.get("successor:9092").position(new TopicPartition(TOPICS.partials(), 0)))
+    assertThat(ledgerReaders.get("any:9092").closed()).isTrue();
+    assertThat(partialsReaders.get("successor:9092").position(new TopicPartition(TOPICS.partials(), 0)))
         .isEqualTo(40);
   }
 
   @Test
+  void theLedgerIsNotInTheSameFetchesAsThePartials() {
+    log.followPartials(0);
+
+    assertThat(ledgerReaders.get("any:9092").assignment())
+        .containsExactly(new TopicPartition(TOPICS.ledger(), 0));
+    assertThat(partialsReaders.get("any:9092").assignment())
+        .containsExactly(new TopicPartition(TOPICS.partials(), 0));
+  }
+
+  @Test
+  void theLedgersReaderLeavesADeposedLeaderThatThePartialsReaderHasLeftByItself() {
+    ledgerReaders.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+    log.savedBy(partialsLedBy(DEPOSED));
+    partialsReaders.get("any:9092").updatePartitions(TOPICS.partials(), partialsLedBy(SUCCESSOR));
+
+    log.savedBy(partialsLedBy(SUCCESSOR));
+
+    assertThat(asked).containsExactly("any:9092", "successor:9092");
+  }
+
+  private static List<PartitionInfo> partialsLedBy(Node leader) {
+    return List.of(new PartitionInfo(TOPICS.partials(), 0, leader, new Node[0], new Node[0]));
+  }
+
+  @Test
   void aConsumerThatAgreesWithTheProducerIsKept() {
-    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(SUCCESSOR));
+    ledgerReaders.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(SUCCESSOR));
 
     log.savedBy(ledBy(SUCCESSOR));
 
@@ -77,7 +104,7 @@ class ShardConsumerTest {
   void aFreshConsumerIsGivenTimeToLearnTheLeaders() {
     log.savedBy(ledBy(SUCCESSOR));
     assertThat(asked).containsExactly("any:9092");
-    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+    ledgerReaders.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
 
     log.savedBy(ledBy(SUCCESSOR));
     log.savedBy(ledBy(SUCCESSOR));
@@ -87,12 +114,12 @@ class ShardConsumerTest {
 
   @Test
   void aConsumerThatKnowsOnlyABrokerWhichHasGoneIsReplaced() {
-    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+    ledgerReaders.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
     log.savedBy(ledBy(SUCCESSOR));
-    consumers.get("successor:9092").updatePartitions(TOPICS.ledger(), ledBy(SUCCESSOR));
+    ledgerReaders.get("successor:9092").updatePartitions(TOPICS.ledger(), ledBy(SUCCESSOR));
     log.savedBy(ledBy(SUCCESSOR));
 
-    consumers.get("successor:9092").updatePartitions(TOPICS.ledger(), List.of());
+    ledgerReaders.get("successor:9092").updatePartitions(TOPICS.ledger(), List.of());
     log.savedBy(ledBy(new Node(3, "third", 9092)));
 
     assertThat(asked).containsExactly("any:9092", "successor:9092", "third:9092");
@@ -104,9 +131,9 @@ class ShardConsumerTest {
     String text =
         "Received exception when fetching the next record from test.ledger-0. If needed, please"
             + " seek past the record to continue consumption.";
-    consumers.get("any:9092").setPollException(new KafkaException(text));
+    ledgerReaders.get("any:9092").setPollException(new KafkaException(text));
 
-    log.poll(0, new Ear());
+    log.poll(0, false, new Ear());
 
     assertThat(log.ledgerPosition()).isEqualTo(2);
     assertThat(log.ledger().isInDoubt()).isTrue();
@@ -148,8 +175,8 @@ class ShardConsumerTest {
     }
     try (var shard = new ShardConsumer(this::readerFrom, "new:9092", TOPICS, 0, version)) {
       shard.followPartials(0);
-      consumers.get("new:9092").addRecord(partial);
-      shard.poll(0, new Ear());
+      partialsReaders.get("new:9092").addRecord(partial);
+      shard.poll(0, false, new Ear());
     }
     return !partialOffsets.isEmpty();
   }
@@ -159,8 +186,8 @@ class ShardConsumerTest {
     JobIdHeader.mark(new ProducerRecord<>(topic, value), jobId)
         .headers()
         .forEach(record.headers()::add);
-    consumers.get("any:9092").addRecord(record);
-    log.poll(0, new Ear());
+    (topic.equals(TOPICS.ledger()) ? ledgerReaders : partialsReaders).get("any:9092").addRecord(record);
+    log.poll(0, false, new Ear());
   }
 
   @Test
@@ -201,21 +228,26 @@ class ShardConsumerTest {
 
   private void hearLedger(long offset, byte[] value) {
     byte[] key = ShardLedgers.KIND.stateKey().getBytes(UTF_8);
-    consumers
+    ledgerReaders
         .get("any:9092")
         .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, value));
-    log.poll(0, new Ear());
+    log.poll(0, false, new Ear());
   }
 
   private TopicReader readerFrom(String address) {
-    asked.add(address);
-    consumers.put(address, new MockConsumer<>("earliest"));
-    return new TopicReader(null, consumers.get(address), Duration.ZERO);
+    var consumer = new MockConsumer<byte[], byte[]>("earliest");
+    if (readersMade++ % 2 == 0) {
+      asked.add(address);
+      ledgerReaders.put(address, consumer);
+    } else {
+      partialsReaders.put(address, consumer);
+    }
+    return new TopicReader(null, consumer, Duration.ZERO);
   }
 
   private void claim(String address, long offset, String node) {
     byte[] key = ShardLedgers.KIND.claimKey().getBytes(UTF_8);
-    consumers
+    ledgerReaders
         .get(address)
         .addRecord(
             new ConsumerRecord<>(

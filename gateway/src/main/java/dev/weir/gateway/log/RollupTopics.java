@@ -1,5 +1,7 @@
 package dev.weir.gateway.log;
 
+import dev.weir.kafka.produce.Producers;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.store.RollupArchive;
@@ -52,6 +54,7 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
   private static final int PARTS_PER_READER = 128;
   private static final int MOST_READERS = 3;
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration WRITE_PATIENCE = Duration.ofMinutes(2);
 
   private final KafkaSettings kafka;
   private final TopicNames topics;
@@ -283,19 +286,7 @@ public final class RollupTopics implements RollupLog, AutoCloseable {
   /** Gives the record's offset. */
   long append(TopicPartition to, byte[] key, byte[] value) {
     if (producer == null) {
-      producer =
-          kafka.producer(
-              Map.of(
-                  "acks",
-                  "all",
-                  "compression.type",
-                  "lz4",
-                  "linger.ms",
-                  0,
-                  "max.block.ms",
-                  PATIENCE.toMillis(),
-                  "request.timeout.ms",
-                  (int) PATIENCE.toMillis()));
+      producer = Producers.open(kafka, ProducerKind.once(WRITE_PATIENCE).compressed("lz4"));
     }
     return KafkaFutures.await(
             producer.send(new ProducerRecord<>(to.topic(), to.partition(), key, value)))

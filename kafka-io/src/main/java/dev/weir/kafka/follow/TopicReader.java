@@ -1,5 +1,6 @@
 package dev.weir.kafka.follow;
 
+import dev.weir.kafka.probe.SlowBrokerProbe;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.RecordSink.Damage;
 import dev.weir.kafka.log.TopicLeaders;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * shared thread, and a writer that must know how far it has read steps its own.
  *
  * <p>Its partition counts and offsets are those of proven leaders, and its steps leave a leader
- * that was deposed unawares.
+ * that was deposed unawares. It does not give up a fetch that is only slow.
  *
  * <p>Every method throws a {@link KafkaException} if Kafka refuses, or makes no progress for the
  * reader's patience. For one thread.
@@ -76,6 +77,9 @@ public final class TopicReader implements AutoCloseable {
         consumer instanceof KafkaConsumer<?, ?> stock
             ? Optional.of(new SuccessorProbe(kafka, stock))
             : Optional.empty();
+    if (consumer instanceof KafkaConsumer<?, ?> stock) {
+      SlowBrokerProbe.watch(kafka, stock);
+    }
   }
 
   /** One for going on past the end, which lets an idle broker hold its fetches. */

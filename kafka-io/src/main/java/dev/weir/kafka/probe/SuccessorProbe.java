@@ -32,13 +32,9 @@ import org.apache.kafka.common.requests.MetadataResponse;
 public final class SuccessorProbe implements AutoCloseable {
   private static final long EVERY_NS = Duration.ofSeconds(2).toNanos();
 
-  /** It asks only so many brokers in turn, to keep few connections. Each process has its own. */
-  private static final int WITNESSES = 3;
-
-  private static final int FIRST_WITNESS = ThreadLocalRandom.current().nextInt(1 << 20);
-
   private final KafkaSettings kafka;
   private final Metadata believed;
+  private final Witnesses witnesses = new Witnesses();
 
   /** Those that owe an answer. They are not asked again, so nothing piles up at a frozen one. */
   private final Set<Node> asking = ConcurrentHashMap.newKeySet();
@@ -51,7 +47,6 @@ public final class SuccessorProbe implements AutoCloseable {
   private ProbeClient client;
   private TopicLeadersProbe quorum;
   private long askedNs = System.nanoTime();
-  private int turn;
 
   public SuccessorProbe(KafkaSettings kafka, KafkaConsumer<?, ?> consumer) {
     this.kafka = kafka;
@@ -64,8 +59,7 @@ public final class SuccessorProbe implements AutoCloseable {
       return;
     }
     askedNs = System.nanoTime();
-    List<Node> brokers =
-        believed.fetch().nodes().stream().sorted(Comparator.comparingInt(Node::id)).toList();
+    List<Node> brokers = believed.fetch().nodes();
     if (brokers.size() < 2 || believed.fetch().isBootstrapConfigured()) {
       // A consumer whose leader answers would not hear for minutes that other replicas are back.
       if (partitions.stream()
@@ -75,8 +69,7 @@ public final class SuccessorProbe implements AutoCloseable {
       }
       return;
     }
-    turn = (turn + 1) % Math.min(WITNESSES, brokers.size());
-    Node witness = brokers.get((FIRST_WITNESS + turn) % brokers.size());
+    Node witness = witnesses.next(brokers, any -> true).orElseThrow();
     if (asking.add(witness)) {
       ask(witness, partitions.stream().map(TopicPartition::topic).distinct().toList());
     }
