@@ -1,7 +1,5 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.CutSchedule;
 import dev.weir.core.arrival.NodeSightings;
@@ -10,11 +8,12 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.TopicLeadersProbe;
+import dev.weir.kafka.produce.Producers;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;

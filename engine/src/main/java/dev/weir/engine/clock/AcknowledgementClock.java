@@ -2,17 +2,16 @@ package dev.weir.engine.clock;
 
 import static dev.weir.engine.clock.ClockOffsetEstimator.monotonicMs;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.engine.BrokerStalls;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.produce.Producers;
 import java.time.Duration;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;

@@ -1,12 +1,12 @@
 package dev.weir.engine.failover;
 
-import dev.weir.kafka.produce.Producers;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.probe.TopicLeadersProbe;
+import dev.weir.kafka.produce.Producers;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.time.Duration;
 import java.util.List;

@@ -149,8 +149,8 @@ public final class Ledger<T> {
 
   /**
    * A sink for a reader of this ledger and its <i>feeds</i>: the partitions from which its writer
-   * makes the output. The writer steps its readers on its own thread, since it must
-   * know how far it has read before it acts.
+   * makes the output. The writer steps its readers on its own thread, since it must know how far it
+   * has read before it acts.
    *
    * @param onOther gets any record of the ledger that is no new state
    */

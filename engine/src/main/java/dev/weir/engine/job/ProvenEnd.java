@@ -2,12 +2,11 @@ package dev.weir.engine.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
+import dev.weir.kafka.produce.Producers;
 import java.time.Duration;
-import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;

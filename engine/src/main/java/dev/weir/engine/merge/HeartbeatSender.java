@@ -1,17 +1,17 @@
 package dev.weir.engine.merge;
 
-import dev.weir.kafka.connect.StockClients;
-import org.apache.kafka.clients.producer.Producer;
-import java.time.Duration;
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.connect.StockClients;
+import dev.weir.kafka.produce.Producers;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
 
 /**
  * Sends a replica's heartbeats. It has a thread of its own, so that a leader that is busy with a
@@ -52,12 +52,14 @@ final class HeartbeatSender implements WorkerThread.Task {
     var record = context.record(topic, shard, TopicNames.heartbeatKey(), heartbeat.toBytes());
     last =
         producer.send(
-                record,
-                (saved, error) -> {
-                  if (error == null) {
-                    log.heartbeatWasSaved(log.nowMs() - heartbeat.sentMs(), StockClients.knownPartitions(producer, topic));
-                  }
-                });
+            record,
+            (saved, error) -> {
+              if (error == null) {
+                log.heartbeatWasSaved(
+                    log.nowMs() - heartbeat.sentMs(),
+                    StockClients.knownPartitions(producer, topic));
+              }
+            });
   }
 
   @Override

@@ -1,15 +1,14 @@
 package dev.weir.engine.merge;
 
-import dev.weir.kafka.KafkaFutures;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.Future;
-import java.util.function.Function;
 import dev.weir.kafka.DaemonThreads;
+import dev.weir.kafka.KafkaFutures;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -172,7 +172,8 @@ final class ShardConsumer implements AutoCloseable {
     // The ledger comes first, since what is published need not be added up.
     polledBytes = ledgerReader.step(sink, awaitsLedger ? wait : Duration.ZERO);
     if (followsPartials) {
-      polledBytes += partialsReader.step(sink, awaitsLedger || polledBytes > 0 ? Duration.ZERO : wait);
+      polledBytes +=
+          partialsReader.step(sink, awaitsLedger || polledBytes > 0 ? Duration.ZERO : wait);
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.weir.engine.node;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.read.Reader;
@@ -20,7 +18,9 @@ import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.recount.LivePipelineState;
 import dev.weir.engine.warm.JitWarmUp;
 import dev.weir.engine.warm.VectorWarmUp;
-import dev.weir.kafka.connect.StockClients;
+import dev.weir.kafka.ProducerKind;
+import dev.weir.kafka.connect.SlowRequestHooks;
+import dev.weir.kafka.produce.Producers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -57,7 +57,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);
     var restores = new RestoreWatcher(context);
-    StockClients.admitConnections(bulk, restores::mayReconnect);
+    SlowRequestHooks.admitConnections(bulk, restores::mayReconnect);
     closers.push(context.start("restores", restores)::abandon);
     replicas = new MergerReplicas(context, restores);
     var proofs = new ProofSharing(context, () -> replicas.shards().contains(0), offer.merges());

@@ -1,7 +1,5 @@
 package dev.weir.engine.recount;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
@@ -20,6 +18,8 @@ import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.scan.RangeScan;
 import dev.weir.engine.scan.RangeScanner;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.ProducerKind;
+import dev.weir.kafka.produce.Producers;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.binary.SchemaRecheck;
 import dev.weir.query.decode.Decoders;

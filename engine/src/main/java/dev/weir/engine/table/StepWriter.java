@@ -1,15 +1,13 @@
 package dev.weir.engine.table;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.ProducerKind;
+import dev.weir.kafka.produce.Producers;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep;
 import java.time.Duration;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.Producer;

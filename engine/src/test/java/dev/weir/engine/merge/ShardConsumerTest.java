@@ -62,7 +62,10 @@ class ShardConsumerTest {
 
     assertThat(claimants).containsExactly("first", "second");
     assertThat(ledgerReaders.get("any:9092").closed()).isTrue();
-    assertThat(partialsReaders.get("successor:9092").position(new TopicPartition(TOPICS.partials(), 0)))
+    assertThat(
+            partialsReaders
+                .get("successor:9092")
+                .position(new TopicPartition(TOPICS.partials(), 0)))
         .isEqualTo(40);
   }
 
@@ -186,7 +189,9 @@ class ShardConsumerTest {
     JobIdHeader.mark(new ProducerRecord<>(topic, value), jobId)
         .headers()
         .forEach(record.headers()::add);
-    (topic.equals(TOPICS.ledger()) ? ledgerReaders : partialsReaders).get("any:9092").addRecord(record);
+    (topic.equals(TOPICS.ledger()) ? ledgerReaders : partialsReaders)
+        .get("any:9092")
+        .addRecord(record);
     log.poll(0, false, new Ear());
   }
 

@@ -1,7 +1,5 @@
 package dev.weir.gateway.log;
 
-import dev.weir.kafka.produce.Producers;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.store.RollupArchive;
@@ -14,9 +12,11 @@ import dev.weir.gateway.table.DiskCache;
 import dev.weir.gateway.table.PageSpace;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.produce.Producers;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;

@@ -1,14 +1,15 @@
 package dev.weir.kafka.connect;
 
-import static dev.weir.kafka.connect.StockClients.field;
-import static dev.weir.kafka.connect.StockClients.partOf;
-import static dev.weir.kafka.connect.StockClients.wrongVersion;
+import static dev.weir.kafka.connect.PrivateFields.field;
+import static dev.weir.kafka.connect.PrivateFields.partOf;
+import static dev.weir.kafka.connect.PrivateFields.wrongVersion;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
@@ -27,7 +28,7 @@ public final class SlowRequestHooks {
   public static void install(
       KafkaProducer<?, ?> producer, Function<Metadata, SlowRequests.Check> check) {
     try {
-      NetworkClient network = networkOf(producer);
+      var network = (NetworkClient) partOf(producer, "sender", "client");
       install(network, check.apply((Metadata) partOf(producer, "metadata")));
       Object client =
           Proxy.newProxyInstance(
@@ -58,11 +59,13 @@ public final class SlowRequestHooks {
         .judgeBy(new SlowRequests(new UnansweredRequests(network), check, timeoutMs));
   }
 
-  static NetworkClient networkOf(Producer<?, ?> producer) throws ReflectiveOperationException {
-    Object client = partOf(producer, "sender", "client");
-    return client instanceof NetworkClient network
-        ? network
-        : ((LongWrites) Proxy.getInvocationHandler(client)).network();
+  /** Has a producer send nothing on a new connection, not even a retry, until a condition holds. */
+  public static void admitConnections(Producer<?, ?> producer, BooleanSupplier condition) {
+    try {
+      ((PatientSelector) partOf(producer, "sender", "client", "selector")).admitWhen(condition);
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
   }
 
   /** A producer tells brokers to time a write out when it would itself. This gives them longer. */

@@ -22,12 +22,12 @@ final class UnansweredRequests implements SlowRequests.InFlight {
   private final Field extraMs;
 
   UnansweredRequests(NetworkClient client) throws ReflectiveOperationException {
-    byNode = (Map<?, ?>) StockClients.partOf(client, "inFlightRequests", "requests");
+    byNode = (Map<?, ?>) PrivateFields.partOf(client, "inFlightRequests", "requests");
     Class<?> type = Class.forName(NetworkClient.class.getName() + "$InFlightRequest");
-    request = StockClients.field(type, "request");
-    sendTimeMs = StockClients.field(type, "sendTimeMs");
-    timeoutMs = StockClients.field(type, "requestTimeoutMs");
-    extraMs = StockClients.field(type, "throttleTimeMs");
+    request = PrivateFields.field(type, "request");
+    sendTimeMs = PrivateFields.field(type, "sendTimeMs");
+    timeoutMs = PrivateFields.field(type, "requestTimeoutMs");
+    extraMs = PrivateFields.field(type, "throttleTimeMs");
   }
 
   @Override
@@ -57,7 +57,9 @@ final class UnansweredRequests implements SlowRequests.InFlight {
     for (Object each : to(node)) {
       if (get(request, each) instanceof ProduceRequest produce) {
         for (var topic : produce.data().topicData()) {
-          topic.partitionData().forEach(p -> partitions.add(new TopicPartition(topic.name(), p.index())));
+          topic
+              .partitionData()
+              .forEach(p -> partitions.add(new TopicPartition(topic.name(), p.index())));
         }
       }
     }
@@ -72,7 +74,7 @@ final class UnansweredRequests implements SlowRequests.InFlight {
         extraMs.setLong(each, Math.max(extraMs.getLong(each), untilMs - timesOutAtMs(each)));
       }
     } catch (IllegalAccessException e) {
-      throw StockClients.wrongVersion(e);
+      throw PrivateFields.wrongVersion(e);
     }
   }
 
@@ -88,7 +90,7 @@ final class UnansweredRequests implements SlowRequests.InFlight {
     try {
       return field.get(of);
     } catch (IllegalAccessException e) {
-      throw StockClients.wrongVersion(e);
+      throw PrivateFields.wrongVersion(e);
     }
   }
 }

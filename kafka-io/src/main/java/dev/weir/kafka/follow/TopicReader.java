@@ -1,9 +1,9 @@
 package dev.weir.kafka.follow;
 
-import dev.weir.kafka.probe.SlowBrokerProbe;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.RecordSink.Damage;
 import dev.weir.kafka.log.TopicLeaders;
+import dev.weir.kafka.probe.SlowBrokerProbe;
 import dev.weir.kafka.probe.SuccessorProbe;
 import java.time.Duration;
 import java.util.Collection;

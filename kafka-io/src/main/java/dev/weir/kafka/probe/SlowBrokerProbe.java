@@ -18,8 +18,8 @@ import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Finds out for one client whether a broker that is slow to answer it is alive, and still leads.
- * See {@link SlowRequests}. It asks over the process's {@link ProbeClient}, and only while an answer
- * is late.
+ * See {@link SlowRequests}. It asks over the process's {@link ProbeClient}, and only while an
+ * answer is late.
  */
 public final class SlowBrokerProbe implements SlowRequests.Check {
   private final KafkaSettings kafka;
@@ -60,7 +60,9 @@ public final class SlowBrokerProbe implements SlowRequests.Check {
               List<String> topics = written.stream().map(TopicPartition::topic).distinct().toList();
               ask(slow, slow, List.of());
               witnesses
-                  .next(believed.fetch().nodes(), other -> !other.equals(slow) && !asking.contains(other))
+                  .next(
+                      believed.fetch().nodes(),
+                      other -> !other.equals(slow) && !asking.contains(other))
                   .ifPresent(witness -> ask(witness, slow, topics));
             });
   }

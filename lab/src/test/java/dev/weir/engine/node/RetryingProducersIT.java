@@ -3,6 +3,8 @@ package dev.weir.engine.node;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
+import dev.weir.kafka.produce.Producers;
 import dev.weir.lab.e2e.SharedKafka;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +23,7 @@ class RetryingProducersIT {
   @Test
   void aProducerHearsOfAChangeThatNoErrorAnnounces() throws Exception {
     try (Admin admin = kafka.admin();
-        var producer = RetryingProducers.inOrder(kafka)) {
+        var producer = Producers.open(kafka, ProducerKind.IN_ORDER)) {
       admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1))).all().get();
       producer.partitionsFor(TOPIC);
 
