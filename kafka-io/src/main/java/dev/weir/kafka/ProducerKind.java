@@ -18,6 +18,8 @@ public record ProducerKind(Map<String, Object> settings) {
   /** What an {@link #IN_ORDER} producer holds of unsaved records. A send blocks beyond that. */
   public static final int BUFFER_BYTES = 32 << 20;
 
+  public static final int BULK_BATCH_BYTES = 128 << 10;
+
   private static final ProducerKind REPLICATED =
       new ProducerKind(
           Map.ofEntries(
@@ -44,7 +46,7 @@ public record ProducerKind(Map<String, Object> settings) {
 
   /** The same for many records at a time, which are worth gathering. */
   public static final ProducerKind BULK =
-      IN_ORDER.with("linger.ms", 2).with("batch.size", 128 << 10);
+      IN_ORDER.with("linger.ms", 2).with("batch.size", BULK_BATCH_BYTES);
 
   /** The same for small records, of which none waits for the last one's acknowledgement. */
   public static final ProducerKind CONTROL =

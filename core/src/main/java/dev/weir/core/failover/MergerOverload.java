@@ -19,6 +19,8 @@ final class MergerOverload {
   private long leastLagMs = Long.MAX_VALUE;
   private int resultsWithoutGain;
   private int resultsUntilRecovered;
+  private long lastWaitedMs;
+  private long lastAskedMs;
 
   MergerOverload(long windowLengthMs) {
     this.windowLengthMs = windowLengthMs;
@@ -35,6 +37,19 @@ final class MergerOverload {
     } else if (++resultsWithoutGain >= RESULTS_WITHOUT_GAIN) {
       resultsUntilRecovered = RESULTS_TO_RECOVER;
     }
+  }
+
+  /**
+   * Whether it has spent most of the time since the last call in waiting for partials. They are then
+   * old because Kafka is slow, and leaving some out would gain nothing.
+   *
+   * @param waitedMs how long it has waited in all
+   */
+  boolean wasIdle(long waitedMs, long nowMs) {
+    boolean wasIdle = 2 * (waitedMs - lastWaitedMs) > Math.abs(nowMs - lastAskedMs);
+    lastWaitedMs = waitedMs;
+    lastAskedMs = nowMs;
+    return wasIdle;
   }
 
   boolean isOverloaded() {

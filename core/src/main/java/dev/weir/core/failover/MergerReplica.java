@@ -395,7 +395,7 @@ public final class MergerReplica {
     merger.settle(ledger, log.nowMs());
     boolean mayLeaveOut = merger.hasLongWindows() && !setup.settings().waitsForAll();
     boolean wasOverloaded = overload.isOverloaded();
-    overload.published(mayLeaveOut ? lagMs() : 0);
+    overload.published(mayLeaveOut && !overload.wasIdle(log.waitedMs(), log.nowMs()) ? lagMs() : 0);
     if (overload.isOverloaded() && !wasOverloaded) {
       observer.overloaded();
     }

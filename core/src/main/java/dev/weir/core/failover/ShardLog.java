@@ -41,6 +41,11 @@ public interface ShardLog extends FencedLog {
     return 0;
   }
 
+  /** For how long in all {@link #poll} and {@link #letGather} have had nothing to deliver. */
+  default long waitedMs() {
+    return 0;
+  }
+
   /** Empty while it is not known for every window that has ended. It does not wait. */
   Optional<InputStatus> inputStatus();
 

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * Whether all readers together can keep up, and can work off their backlogs by the next close. If
  * not, some offsets will be skipped in any case, and lending would only add to the work. The same
- * holds if several lag for want of input, since a broker is then too slow for helpers too.
+ * holds if several lag for want of input, since a broker is then too slow for helpers too, and if
+ * partials are slow to save.
  */
 final class ClusterRoom {
 
@@ -34,7 +35,7 @@ final class ClusterRoom {
     this.times = times;
   }
 
-  boolean judge(List<ReaderLoad> workloads, long nowMs) {
+  boolean judge(List<ReaderLoad> workloads, boolean isSlowToSave, long nowMs) {
     ReaderLoad all = ReaderLoad.total(workloads);
     int few = Math.max(1, workloads.size() / READERS_FOR_EACH_STARVED);
     brokerSlowMs = all.starved() > few ? nowMs : all.starved() == few ? brokerSlowMs : 0;
@@ -45,6 +46,7 @@ final class ClusterRoom {
         all.backlog() + all.arrivingPerMs() * (double) (times.schedule().endMs(window) - nowMs);
     hasTime =
         all.cpus() > 0
+            && !isSlowToSave
             && Math.abs(nowMs - brokerSlowMs) > SLOW_BROKER_MS
             && all.arrivingPerMs() <= usable
             && left <= usable * (double) (times.dueMs(window) - nowMs);

@@ -24,7 +24,7 @@ import java.util.TreeMap;
  *
  * <ul>
  *   <li>A reader that is behind passes some offsets unread, and <i>lends</i> them.
- *   <li>A reader is dead, frozen or {@linkplain StallWatch stalled}, so the rest of its window is
+ *   <li>A reader is dead, frozen, {@linkplain StallWatch stalled} or unable to save, so the rest of its window is
  *       <i>rescued</i> from its last checkpoints.
  *   <li>A shard says that it lacks offsets, and no reader means to read them. That mends whatever
  *       the first two have missed, and any partial that was lost or could not be used.
@@ -34,7 +34,7 @@ import java.util.TreeMap;
  * and those that a slow reader still owes near the cutoff.
  *
  * <p>Where windows wait for all their input, nothing is urgent. It then only mends what shards
- * lack.
+ * lack. So it does while Kafka is slow to save partials, since all other help means more of them.
  *
  * <p>Its orders follow from the reports and their stamps alone. So two planners that read the same
  * reports give the same orders, and either may die. No guarantee depends on them: if two readers
@@ -120,7 +120,7 @@ public final class HelpPlanner {
     nowMs = loggedMs;
     boolean wasSilent = !roster.isAlive(status.node()) && !last.orders().isEmpty();
     boolean startsRound = roster.hear(status, loggedMs);
-    hasNews |= wasSilent;
+    hasNews |= wasSilent && roster.isAlive(status.node());
     status.work().tasks().forEach(progress -> book.hear(status.node(), progress, loggedMs));
     for (HelpTask lent : status.work().lent()) {
       if (!book.knows(lent)) {
@@ -165,7 +165,8 @@ public final class HelpPlanner {
     }
     Map<String, HelperChooser.Helper> helpers = helpers();
     boolean hasRoom =
-        !onlyMends && room.judge(helpers.values().stream().map(h -> h.workload()).toList(), nowMs);
+        !onlyMends
+            && room.judge(helpers.values().stream().map(h -> h.workload()).toList(), roster.isKafkaSlow(), nowMs);
     book.withdraw(given -> given.isOptional && !room.allowsSecondReadings(nowMs));
     chooser = new HelperChooser<>(helpers, times, nowMs);
     if (chooser.hasHelpers()) {
@@ -245,6 +246,7 @@ public final class HelpPlanner {
     if (onlyMends
         || windowMs < settledBeforeMs
         || roster.hasJustResumed()
+        || roster.isKafkaSlow()
         || !(room.hasTime() || nowMs >= times.rescueFromMs(windowMs))) {
       return;
     }
@@ -343,6 +345,7 @@ public final class HelpPlanner {
                 if (at.windowMs() == windowMs) {
                   idle.remove(status.node());
                   if (workload.isBusy()
+                      && !status.saves().closing().contains(partition)
                       && !book.isBeingRead(tail)
                       && !book.hasDeliveredTail(tail)) {
                     owed.put(contested(tail), status.node());

@@ -15,11 +15,20 @@ import java.util.TreeMap;
  *
  * <p>It has no clock: time is what the log stamped on their reports. A node's silence is counted in
  * rounds in which others were heard, so a stalled broker makes nobody look dead.
+ *
+ * <p>If most readers' partials are slow to save, Kafka is slow, and help would only add to its
+ * work. If only a few readers' are, those have lost their way to some broker, and count as dead.
  */
 final class ReaderRoster {
 
   /** Under a CPU quota a healthy node often misses two rounds, and a needless rescue hurts. */
   private static final int SILENT_ROUNDS = 3;
+
+  /** No save that is quicker than this is a sign of trouble. */
+  private static final long SLOW_SAVE_MS = 1000;
+
+  /** A reader cannot save if it has waited so many times as long as most do. */
+  private static final int TIMES_THE_USUAL_SAVE = 3;
 
   private static final long JUST_LENT_MS = 1000;
 
@@ -55,6 +64,9 @@ final class ReaderRoster {
   /** When reports last came again after none had come for a while. */
   private long resumedMs;
 
+  /** Most readers' saves took at least this long when the round began. */
+  private long usualSaveMs;
+
   ReaderRoster(HelpSchedule times) {
     this.times = times;
   }
@@ -76,6 +88,7 @@ final class ReaderRoster {
     }
     nodes.put(status.node(), new Heard(status, round, loggedMs));
     askedInRound.remove(status.node());
+    usualSaveMs = startsRound ? medianSaveMs() : usualSaveMs;
     // A successor lends a tail too, as a later attempt, and only because a rescuer has it.
     if (status.work().lent().stream()
         .anyMatch(task -> task.attempt() == 0 || !task.gap().isTail())) {
@@ -83,6 +96,27 @@ final class ReaderRoster {
     }
     status.checkpoints().forEach((p, at) -> note(p, new Claim(status.node(), at, loggedMs)));
     return startsRound;
+  }
+
+  private long medianSaveMs() {
+    long[] sorted =
+        nodes.values().stream()
+            .filter(heard -> silentMs(heard) <= longestPauseMs() + usualSaveMs)
+            .filter(heard -> !heard.status().checkpoints().isEmpty() || heard.status().saves().unsavedMs() > 0)
+            .mapToLong(heard -> heard.status().saves().expectedMs())
+            .sorted()
+            .toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+  }
+
+  /** Whether saves take so long that no help could be in time. */
+  boolean isKafkaSlow() {
+    return usualSaveMs >= Math.max(SLOW_SAVE_MS, times.schedule().deadlineMs() / 2);
+  }
+
+  private boolean cannotSave(Heard heard) {
+    return heard.status().saves().unsavedMs()
+        >= Math.max(SLOW_SAVE_MS, TIMES_THE_USUAL_SAVE * usualSaveMs);
   }
 
   private void note(int partition, Claim claim) {
@@ -116,9 +150,12 @@ final class ReaderRoster {
   /** Away from a close a calm node reports once a second, until it is given a task. */
   boolean isAlive(String node) {
     Heard heard = nodes.get(node);
-    // The current round has only begun, so it does not count as missed.
-    if (heard == null || round - heard.round() <= SILENT_ROUNDS) {
-      return heard != null;
+    if (heard == null || cannotSave(heard)) {
+      return false;
+    } else if (isKafkaSlow()) { // So are the reports.
+      return silentMs(heard) <= longestPauseMs() + usualSaveMs;
+    } else if (round - heard.round() <= SILENT_ROUNDS) { // The current one has only begun.
+      return true;
     }
     long windowMs = times.window(nowMs);
     return !heard.status().work().reportsEveryRound()

@@ -2,6 +2,7 @@ package dev.weir.core.help;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.ReaderLoad;
 import dev.weir.core.slice.HelpTask;
@@ -21,9 +22,9 @@ import java.util.TreeMap;
  * @param zone empty if it names none
  */
 public record ReaderStatus(
-    String node, double cpus, Map<Integer, Checkpoint> checkpoints, Work work, String zone) {
+    String node, double cpus, Map<Integer, Checkpoint> checkpoints, Work work, String zone, SaveDelay saves) {
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /**
    * The node's part in sharing work.
@@ -43,11 +44,16 @@ public record ReaderStatus(
 
   /** Of a node that names no zone, and neither gives nor takes help. */
   public ReaderStatus(String node, double cpus, Map<Integer, Checkpoint> checkpoints) {
-    this(node, cpus, checkpoints, Work.NONE, "");
+    this(node, cpus, checkpoints, Work.NONE, SaveDelay.NONE);
+  }
+
+  /** Of a node that names no zone. */
+  public ReaderStatus(String node, double cpus, Map<Integer, Checkpoint> checkpoints, Work work, SaveDelay saves) {
+    this(node, cpus, checkpoints, work, "", saves);
   }
 
   public ReaderStatus in(String newZone) {
-    return new ReaderStatus(node, cpus, checkpoints, work, newZone);
+    return new ReaderStatus(node, cpus, checkpoints, work, newZone, saves);
   }
 
   public byte[] toBytes() {
@@ -57,7 +63,8 @@ public record ReaderStatus(
     work.workload().write(out);
     out.flag(work.reportsEveryRound());
     out.list(work.lent(), HelpTask::write).list(work.tasks(), HelpTask.Progress::write);
-    return out.text(zone).seal();
+    saves.write(out.text(zone));
+    return out.seal();
   }
 
   /** Empty if it is corrupt, or of another version. */
@@ -75,7 +82,8 @@ public record ReaderStatus(
             in.flag(),
             in.list(HelpTask::read),
             in.list(HelpTask.Progress::read)),
-        requireNonNull(in.text()));
+        requireNonNull(in.text()),
+        SaveDelay.read(in));
   }
 
   private static Map<Integer, Checkpoint> checkpoints(WireReader in) {

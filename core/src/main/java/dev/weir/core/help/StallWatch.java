@@ -97,6 +97,6 @@ public final class StallWatch {
             });
     return moving.size() == seen.size()
         ? all
-        : new ReaderStatus(all.node(), 0, moving, all.work(), all.zone());
+        : new ReaderStatus(all.node(), 0, moving, all.work(), all.zone(), all.saves());
   }
 }

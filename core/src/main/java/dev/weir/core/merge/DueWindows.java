@@ -187,7 +187,7 @@ final class DueWindows {
   /** Whether its readers are done, and leaders have had time to count what those withdrew. */
   private boolean isReady(long windowMs, long nowMs) {
     PendingWindow window = windows.get(windowMs);
-    return window.isFinished(windows.partitions)
+    return window.isKnownToBeFinished(windows.partitions, nowMs)
         && (!window.needsCount(windows.partitions)
             || windows.hasLostInput(windowMs)
             || window.isCounted(windows.partitions, windows.before(windowMs))

@@ -61,6 +61,7 @@ final class PendingWindow {
 
   private LeaderWindowOffsets.Request lastRequest;
   private long requestedMs;
+  private long judgedMs;
 
   /** Whether any of its edges is a cut. */
   private boolean hasCuts;
@@ -273,6 +274,22 @@ final class PendingWindow {
         && edgesAreCuts.test(span.partition());
   }
 
+  /** The same, but among hundreds of partials it does not choose again after each new one. */
+  boolean isKnownToBeFinished(int partitions, long nowMs) {
+    if (finishedFor != partitions && isClosed(partitions)) {
+      if (Math.abs(nowMs - judgedMs) < standsMs()) {
+        return false;
+      }
+      judgedMs = nowMs;
+    }
+    return isFinished(partitions);
+  }
+
+  /** For how long an answer that took a choice among all partials is used. */
+  private long standsMs() {
+    return Math.min(LONGEST_REQUEST_MS, partials.size() / PARTIALS_PER_MS);
+  }
+
   boolean isFinished(int partitions) {
     if (finishedFor != partitions) {
       finishedFor = partitions;
@@ -329,8 +346,7 @@ final class PendingWindow {
   LeaderWindowOffsets.Request request(
       long windowMs, int partitions, IntFunction<PartitionWindowOffsets> before, long nowMs) {
     askedMs = askedMs == 0 ? nowMs : askedMs;
-    long standsMs = Math.min(LONGEST_REQUEST_MS, partials.size() / PARTIALS_PER_MS);
-    if (lastRequest != null && Math.abs(nowMs - requestedMs) < standsMs) {
+    if (lastRequest != null && Math.abs(nowMs - requestedMs) < standsMs()) {
       return lastRequest;
     }
     Set<Integer> wanted = new TreeSet<>();

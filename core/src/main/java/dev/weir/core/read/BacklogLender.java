@@ -105,7 +105,7 @@ final class BacklogLender {
     keptUpMs = excess > 0 ? Math.min(keptUpMs, nowMs) : nowMs;
     double pauseMs = Math.max(PAUSE_SHARE * (double) (endMs - nowMs), (double) times.loanTakesMs());
     boolean isDue =
-        (double) Math.abs(nowMs - shedder.lentMs) >= pauseMs
+        ((double) Math.abs(nowMs - shedder.lentMs) >= pauseMs && !live.isSaveOverdue())
             || (isAtEnd && shedder.lentMs < restFromMs);
     if (!live.seeksWindowEnds
         || !isDue

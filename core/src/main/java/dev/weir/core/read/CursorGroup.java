@@ -77,6 +77,8 @@ public final class CursorGroup {
    */
   private static final long CONTESTED_HELD_MS = 2000;
 
+  private static final long OVERDUE_SAVE_MS = 500;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A cursor that follows the log is never done, so a hole in its partition goes before it. */
@@ -100,8 +102,8 @@ public final class CursorGroup {
   /** Whether its cursors may soon lend, for which they must know where their window ends. */
   boolean seeksWindowEnds;
 
-  /** Whether some partial that its reader has sent is not yet saved. */
-  boolean isSaving;
+  /** That of its reader, as of the last tick. */
+  SaveDelay saves = SaveDelay.NONE;
 
   /** Until then the partials of contested tasks are held back. */
   private long holdsContestedUntilMs;
@@ -526,6 +528,7 @@ public final class CursorGroup {
         isClosing(nowMs) && nowMs < schedule.sendByMs(windowMs) + shedder.graceMs();
     return (isPeriodOver
             && !isAboutToSend
+            && !isSaveOverdue()
             && (isOld
                 || (shedder.clusterHasRoom()
                     && shedder.hasSkippedSince(sentMs)) // To be read again.
@@ -543,6 +546,14 @@ public final class CursorGroup {
   }
 
   /**
+   * Whether an optional partial would only queue behind an earlier one. Partials repeat their
+   * groups, so a slow Kafka then gets fewer bytes.
+   */
+  boolean isSaveOverdue() {
+    return saves.unsavedMs() > OVERDUE_SAVE_MS;
+  }
+
+  /**
    * Whether it is time to send a large partial, so that mergers add it before the window ends. A
    * reader that is barely keeping up does not, since the extra partial could make it skip. Nor does
    * a second help if it would only queue behind the first.
@@ -553,13 +564,14 @@ public final class CursorGroup {
     if (tickedMs >= endMs - leadMs
         || nowMs < endMs - leadMs
         || isClosing(nowMs)
+        || isSaveOverdue()
         || nowMs - sentMs <= leadMs / 2
         || partials.unsentStrata() < STRATA_THAT_DELAY_A_CLOSE) {
       return false;
     }
     double lagMs = shedder.meanLagMs(ready, nowMs);
     return isSecond
-        ? !isSaving && !isSkipping(nowMs) && lagMs <= (double) schedule.roundMs()
+        ? saves.unsavedMs() == 0 && !isSkipping(nowMs) && lagMs <= (double) schedule.roundMs()
         : isSkipping(nowMs) || lagMs <= (double) schedule.readerLagMs();
   }
 

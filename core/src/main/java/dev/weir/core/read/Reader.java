@@ -38,9 +38,8 @@ public final class Reader {
      */
     void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints);
 
-    /** Whether any output has yet to be saved. */
-    default boolean isSaving() {
-      return false;
+    default SaveDelay delay(long nowMs) {
+      return SaveDelay.NONE;
     }
   }
 
@@ -441,8 +440,8 @@ public final class Reader {
     double growth = (double) liveCursors().size() / Math.max(1, partitionsAtPlanBefore);
     boolean grows = partitionsAtPlanBefore > 0 && live.shedder().clusterHasRoom();
     scanners.growth = grows ? Math.min(MOST_GROWTH, growth) : 1;
+    live.saves = late.saves = setup.outbox().delay(nowMs);
     lender.tick(nowMs);
-    live.isSaving = setup.outbox().isSaving();
     live.tick(nowMs);
     late.tick(nowMs);
   }

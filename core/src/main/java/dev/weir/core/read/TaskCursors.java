@@ -40,11 +40,17 @@ final class TaskCursors {
     for (HelpTask task : tasks) {
       if (!held.containsKey(task.id())) {
         var cursor = new PartitionCursor(task, schedule.windowLengthMs());
-        cursor.taskDueMs = new HelpSchedule(schedule).dueMs(task.windowMs(), nowMs);
+        cursor.taskDueMs = new HelpSchedule(schedule).dueMs(task.windowMs(), nowMs) - slowSaveMs();
         (task.windowMs() < schedule.liveWindow(nowMs) ? late : live).add(cursor, nowMs);
         held.put(task.id(), new Held(HelpTask.Progress.none(task), cursor));
       }
     }
+  }
+
+  /** How much longer a save takes than the schedule allows, and than mergers will wait. */
+  private long slowSaveMs() {
+    long allowedMs = new HelpSchedule(schedule).roundMs() + live.shedder().graceMs();
+    return Math.max(0, live.saves.usualMs() - allowedMs);
   }
 
   /** Another reader may report the offsets of these tasks, so what they have read is not sent. */

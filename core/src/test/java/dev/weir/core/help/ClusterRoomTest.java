@@ -34,6 +34,7 @@ class ClusterRoomTest {
             IntStream.range(0, readers)
                 .mapToObj(reader -> new ReaderLoad(1, 2000, 1000, 0, reader < starved ? 1 : 0))
                 .toList(),
+            false,
             NOW_MS);
   }
 }

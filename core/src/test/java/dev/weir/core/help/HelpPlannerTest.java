@@ -3,6 +3,8 @@ package dev.weir.core.help;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.Toy;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
@@ -140,7 +142,7 @@ class HelpPlannerTest {
     var lent = new HelpTask(hole(80, 120), 1, true, 40);
     var passed = new HelpTask.Progress(last().tasksOf("a").get(0), hole(120, Gap.END));
     var work = new ReaderStatus.Work(ReaderLoad.NONE, true, List.of(lent), List.of(passed));
-    rounds(200, 300, busy("frozen", 0, List.of()), new ReaderStatus("a", 1, Map.of(), work, ""));
+    rounds(200, 300, busy("frozen", 0, List.of()), new ReaderStatus("a", 1, Map.of(), work, SaveDelay.NONE));
 
     assertThat(last().orders()).extracting(HelpOrders.Order::task).contains(lent);
   }
@@ -231,7 +233,7 @@ class HelpPlannerTest {
   void aTailsSizeIsCountedFromWhereItBegins() {
     var work = new ReaderStatus.Work(new ReaderLoad(1, 1000, 1, 0, 0), true, List.of(), List.of());
     var finished = new Checkpoint(window(1), 2070, true, window(1));
-    var status = new ReaderStatus("a", 1, Map.of(0, finished), work, "");
+    var status = new ReaderStatus("a", 1, Map.of(0, finished), work, SaveDelay.NONE);
     rounds(100, 400, status);
 
     planner.hear(
@@ -247,11 +249,54 @@ class HelpPlannerTest {
     for (long ms = 2000; ms < 6000; ms += 100) {
       planner.hear(new ShardGaps(0, CLOSE_MS + ms - 200, List.of(hole(10, 40))), CLOSE_MS + ms);
       var work = new ReaderStatus.Work(ReaderLoad.NONE, true, List.of(), List.copyOf(done));
-      rounds(ms, ms + 100, new ReaderStatus("a", 1, Map.of(0, FINISHED), work, ""));
+      rounds(ms, ms + 100, new ReaderStatus("a", 1, Map.of(0, FINISHED), work, SaveDelay.NONE));
       last().tasksOf("a").forEach(task -> done.add(new HelpTask.Progress(task, null)));
     }
 
     assertThat(done).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aReaderThatAloneCannotSaveIsRescuedThoughItReadsOnAndIsGivenNoTask() {
+    planner.inputHas(4);
+    rounds(-400, 100, unsavedFor(5000, "cut", 0), node("a", READING, 1), node("b", READING, 2));
+
+    assertThat(last().orders()).extracting(order -> order.task().gap().partition()).containsExactly(0, 3);
+    assertThat(last().tasksOf("cut")).isEmpty();
+  }
+
+  @Test
+  void whileMostReadersAreSlowToSaveNobodyIsRescuedAndNobodyMayLend() {
+    rounds(-2000, -1900, busy("quiet", 0, List.of()), busy("a", 1, List.of()));
+    assertThat(last().hasRoom()).isTrue();
+
+    rounds(-1900, 1300, unsavedFor(1500, "a", 1), unsavedFor(1200, "b", 2), unsavedFor(1100, "c", 3));
+
+    assertThat(plans).allMatch(each -> each.orders().isEmpty());
+    assertThat(last().hasRoom()).isFalse();
+  }
+
+  @Test
+  void aReaderThatIsDoneButUnsavedGetsNoRival() {
+    ReaderStatus done = with(busy("slow", 0, List.of()), new SaveDelay(600, 600, Set.of(0)));
+    rounds(0, 1000, done, idle("a", 1), idle("b", 2));
+    assertThat(last().orders()).isEmpty();
+
+    rounds(1000, 1100, busy("slow", 0, List.of()), idle("a", 1), idle("b", 2));
+    assertThat(last().orders()).isNotEmpty();
+  }
+
+  private static ReaderStatus idle(String name, int partition) {
+    var work = new ReaderStatus.Work(new ReaderLoad(1, 1e6, 1, 0, 0), true, List.of(), List.of());
+    return new ReaderStatus(name, 1, Map.of(partition, FINISHED), work, SaveDelay.NONE);
+  }
+
+  private static ReaderStatus unsavedFor(long ms, String name, int partition) {
+    return with(busy(name, partition, List.of()), new SaveDelay(ms, 0, Set.of()));
+  }
+
+  private static ReaderStatus with(ReaderStatus status, SaveDelay saves) {
+    return new ReaderStatus(status.node(), 1, status.checkpoints(), status.work(), saves);
   }
 
   private static Gap hole(long from, long to) {
@@ -278,7 +323,7 @@ class HelpPlannerTest {
 
   private static ReaderStatus busy(String name, int partition, List<HelpTask> lent) {
     var work = new ReaderStatus.Work(new ReaderLoad(1, 1000, 600, 0, 0), true, lent, List.of());
-    return new ReaderStatus(name, 1, Map.of(partition, READING), work, "");
+    return new ReaderStatus(name, 1, Map.of(partition, READING), work, SaveDelay.NONE);
   }
 
   /** The nodes report in every round of [from, to), which is counted from the close. */

@@ -4,6 +4,7 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.Toy;
 import dev.weir.core.help.HelpOrders.Order;
 import dev.weir.core.job.HelpSchedule;
@@ -364,7 +365,7 @@ class LoanPlanningTest {
                     1,
                     checkpoints.getOrDefault(name, Map.of(Integer.parseInt(name), READING)),
                     loans,
-                    zones.getOrDefault(name, ""));
+                    zones.getOrDefault(name, ""), SaveDelay.NONE);
             if (!plannerIsAway) {
               planner
                   .hear(ReaderStatus.parse(report.toBytes()).orElseThrow(), nowMs)

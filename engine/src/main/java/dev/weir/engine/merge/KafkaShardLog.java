@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.failover.RoundTrips;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
@@ -61,7 +62,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
-  private static final int ROUND_TRIPS_KEPT = 3;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -93,8 +93,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final SumsSpool spool;
   private final AtomicReference<List<PartitionInfo>> heartbeatsLeaders =
       new AtomicReference<>(List.of());
-  private final AtomicInteger heartbeats = new AtomicInteger();
-  private final AtomicLongArray roundTripsMs = new AtomicLongArray(ROUND_TRIPS_KEPT);
+  private final RoundTrips roundTrips = new RoundTrips();
   private final RestoreWatcher restores;
   private Node broker;
   private Rendered rendered;
@@ -106,6 +105,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private long unconfirmedClaim = NONE;
 
   private long checksChangerAtMs;
+  private long gatheredMs;
 
   KafkaShardLog(
       NodeContext context,
@@ -143,14 +143,19 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   /** Kafka has acknowledged a heartbeat, so its producer knows the leader. For any thread. */
-  void heartbeatWasSaved(long tookMs, List<PartitionInfo> leaders) {
+  void heartbeatWasSaved(long offset, long tookMs, List<PartitionInfo> leaders) {
     heartbeatsLeaders.set(leaders);
-    roundTripsMs.set(heartbeats.getAndUpdate(n -> (n + 1) % ROUND_TRIPS_KEPT), tookMs);
+    roundTrips.saved(offset, tookMs);
   }
 
   @Override
   public long roundTripMs() {
-    return IntStream.range(0, ROUND_TRIPS_KEPT).mapToLong(roundTripsMs::get).min().orElseThrow();
+    return roundTrips.leastMs();
+  }
+
+  @Override
+  public long waitedMs() {
+    return gatheredMs + consumer.waitedMs();
   }
 
   boolean isLeadIn(long paneMs) {
@@ -198,6 +203,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   public void letGather(long waitMs) {
     if (!consumer.mayBeBehind() && !receipts.owesAny()) {
       WorkerThread.rest(waitMs);
+      gatheredMs += waitMs;
     }
   }
 

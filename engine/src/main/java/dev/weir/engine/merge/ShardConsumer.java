@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import static java.util.Map.entry;
 
+import java.util.concurrent.TimeUnit;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
@@ -67,6 +68,7 @@ final class ShardConsumer implements AutoCloseable {
   private Node restartedFrom;
   private Node partialsLeader;
   private long polledBytes;
+  private long waitedNs;
 
   /** {@code readerFrom} makes a reader that first asks the brokers at some addresses. */
   ShardConsumer(
@@ -165,8 +167,13 @@ final class ShardConsumer implements AutoCloseable {
         ledger.sink(
             listener::published,
             record -> inLedger(record, listener),
-            record -> inPartials(record, listener),
+            record -> {
+              long takenNs = System.nanoTime();
+              inPartials(record, listener);
+              waitedNs -= System.nanoTime() - takenNs;
+            },
             offset -> listener.partial(Optional.empty(), offset));
+    long beganNs = System.nanoTime();
     Duration wait = Duration.ofMillis(timeoutMs);
     boolean awaitsLedger = !followsPartials || awaitsClaim;
     // The ledger comes first, since what is published need not be added up.
@@ -175,6 +182,12 @@ final class ShardConsumer implements AutoCloseable {
       polledBytes +=
           partialsReader.step(sink, awaitsLedger || polledBytes > 0 ? Duration.ZERO : wait);
     }
+    waitedNs += System.nanoTime() - beganNs;
+  }
+
+  /** How long its polls have taken in all, but for the listener's work on partials. */
+  long waitedMs() {
+    return TimeUnit.NANOSECONDS.toMillis(waitedNs);
   }
 
   boolean mayBeBehind() {

@@ -1,5 +1,8 @@
 package dev.weir.engine.read;
 
+import org.apache.kafka.clients.producer.ProducerRecord;
+import dev.weir.core.read.SaveTimer;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
@@ -52,7 +55,11 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     }
   }
 
+  private record Write(PendingOutput pending, ProducerRecord<byte[], byte[]> record) {}
+
   private final NodeContext context;
+  private final ProducerRoom room;
+  private final SaveTimer timer = new SaveTimer();
   private final Consumer<Map<Integer, Checkpoint>> onSaved;
   private final Runnable wakeReaderThread;
   private final long maxBytes;
@@ -60,16 +67,19 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   private final BestEffortSender misses;
   private final ArrayDeque<PendingOutput> savingSamplingRecord = new ArrayDeque<>();
   private final ArrayDeque<PendingOutput> savingPartials = new ArrayDeque<>();
+  private final ArrayDeque<Write> awaitingRoom = new ArrayDeque<>();
   private long bytes;
 
   KafkaReaderOutbox(
       NodeContext context,
+      ProducerRoom room,
       Consumer<Map<Integer, Checkpoint>> onSaved,
       Runnable wakeReaderThread,
       long maxBytes,
       BooleanSupplier mayRecordLoss) {
     this.mayRecordLoss = mayRecordLoss;
     this.context = context;
+    this.room = room;
     this.onSaved = onSaved;
     this.wakeReaderThread = wakeReaderThread;
     this.maxBytes = maxBytes;
@@ -81,6 +91,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     PendingOutput pending = new PendingOutput(output, checkpoints);
     bytes += pending.bytes;
     savingSamplingRecord.add(pending);
+    timer.sent(output.samplingRecord().header().windowMs(), checkpoints, context.clock().nowMs());
     int partition =
         Math.floorMod(output.samplingRecord().header().source(), context.manifest().shards());
     pending.unacknowledged.set(1);
@@ -145,6 +156,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
 
   /** Advances each unsaved output to its next step. */
   void pump() {
+    sendWhatFits();
     while (!savingSamplingRecord.isEmpty()
         && savingSamplingRecord.peek().unacknowledged.get() == 0
         && (!savingSamplingRecord.peek().showsLoss() || mayRecordLoss.getAsBoolean())) {
@@ -160,6 +172,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged.get() == 0) {
       PendingOutput pending = savingPartials.remove();
       bytes -= pending.bytes;
+      timer.saved(context.clock().nowMs());
       onSaved.accept(pending.checkpoints);
       timeSave(pending.output.samplingRecord().header().windowMs());
       pending.then.forEach(Runnable::run);
@@ -185,17 +198,33 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback has the outcome.
   private void write(PendingOutput pending, String topic, int partition, byte[] key, byte[] value) {
+    awaitingRoom.add(new Write(pending, context.record(topic, partition, key, value)));
+    sendWhatFits();
+  }
+
+  private void sendWhatFits() {
+    while (!awaitingRoom.isEmpty()
+        && room.take(awaitingRoom.peek().record.value().length, wakeReaderThread)) {
+      hand(awaitingRoom.remove());
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback has the outcome.
+  private void hand(Write write) {
+    PendingOutput pending = write.pending;
+    String topic = write.record.topic();
+    int recordBytes = write.record.value().length;
     context
         .bulkProducer()
         .send(
-            context.record(topic, partition, key, value),
+            write.record,
             (saved, error) -> {
               if (error != null) { // Not retriable. The merger will see a gap, and say so.
                 pending.refused = true;
                 LOG.warn("Kafka refused a record for {}: {}", topic, error.toString());
               }
+              room.free(recordBytes);
               acknowledge(pending);
             });
   }
@@ -205,8 +234,13 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     return bytes > maxBytes;
   }
 
-  @Override
-  public boolean isSaving() {
+  boolean isSaving() {
     return bytes > 0;
+  }
+
+  /** For any thread. */
+  @Override
+  public SaveDelay delay(long nowMs) {
+    return timer.delay(nowMs);
   }
 }

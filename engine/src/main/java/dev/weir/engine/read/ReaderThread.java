@@ -2,6 +2,7 @@ package dev.weir.engine.read;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog;
@@ -67,6 +68,7 @@ final class ReaderThread implements WorkerThread.Task {
       BiConsumer<List<HelpTask>, List<HelpTask.Progress>> onHelpSaved,
       Runnable onBusy,
       long outboxBytes,
+      ProducerRoom producerRoom,
       BooleanSupplier mayRecordLoss) {}
 
   private final Shared shared;
@@ -97,7 +99,7 @@ final class ReaderThread implements WorkerThread.Task {
     input = context.source().connect();
     outbox =
         new KafkaReaderOutbox(
-            context, shared.onSaved(), input::wakeUp, shared.outboxBytes(), shared.mayRecordLoss());
+            context, shared.producerRoom(), shared.onSaved(), input::wakeUp, shared.outboxBytes(), shared.mayRecordLoss());
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(
@@ -161,6 +163,10 @@ final class ReaderThread implements WorkerThread.Task {
 
   ReaderLoad workload() {
     return workload;
+  }
+
+  SaveDelay saveDelay(long nowMs) {
+    return outbox.delay(nowMs);
   }
 
   private void order(Runnable work) {

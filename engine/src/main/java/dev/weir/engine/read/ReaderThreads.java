@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.ThreadBalancer;
 import dev.weir.core.help.HeldTasks;
@@ -97,6 +98,7 @@ public final class ReaderThreads implements AutoCloseable {
             this::helpSaved,
             () -> onNews.run(),
             outboxBytes,
+            new ProducerRoom(),
             mayRecordLoss);
   }
 
@@ -159,7 +161,9 @@ public final class ReaderThreads implements AutoCloseable {
     ReaderStatus.Work work =
         held.report(ReaderLoad.total(workloads()), shared.plans().get().settledBeforeMs(), nowMs);
     divideHelp();
-    var all = new ReaderStatus(context.node(), rescueCpus(), saved(), work, "");
+    SaveDelay saves =
+        readerThreads.stream().map(each -> each.saveDelay(nowMs)).reduce(SaveDelay.NONE, SaveDelay::plus);
+    var all = new ReaderStatus(context.node(), rescueCpus(), saved(), work, saves);
     return stalls.withoutStalled(all, marks, nowMs);
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.kafka.log;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,9 +28,14 @@ import org.apache.kafka.common.utils.Time;
 final class LeaderDoubts {
 
   private static final long BACKOFF_MS = 150;
+  private static final long LONGEST_BACKOFF_MS = 2000;
+
+  /** If brokers are slow to answer, it waits so many times as long before it asks again. */
+  private static final int TIMES_THE_ANSWER = 4;
 
   /**
-   * While nothing else is amiss, a doubt is put to one of so few brokers, to keep few connections.
+   * While nothing else is amiss, or brokers are merely slow, a doubt is put to one of so few, to
+   * keep few connections.
    */
   private static final int WITNESSES = 3;
 
@@ -41,10 +47,14 @@ final class LeaderDoubts {
   private final BrokerClient brokers;
   private final RecreationAwareMetadata metadata;
   private final Collection<String> topics;
-  private final Set<Node> asked = new HashSet<>();
+  
+  /** Those that owe an answer, with when they were asked. */
+  private final Map<Node, Long> asked = new HashMap<>();
+
   private final int firstWitness = ThreadLocalRandom.current().nextInt(1 << 20);
   private long doubtedMs;
   private long troubledMs;
+  private long backoffMs = BACKOFF_MS;
 
   LeaderDoubts(BrokerClient brokers, RecreationAwareMetadata metadata, Collection<String> topics) {
     this.brokers = brokers;
@@ -59,15 +69,15 @@ final class LeaderDoubts {
 
   /** {@code used} has the leaders of the partitions that the client works with. */
   void doubt(Node broker, Map<TopicPartition, Optional<BrokerClient.Leader>> used, long nowMs) {
-    if (Math.abs(nowMs - doubtedMs) < BACKOFF_MS) {
+    if (Math.abs(nowMs - doubtedMs) < backoffMs) {
       return;
     }
     doubtedMs = nowMs;
     Predicate<Node> isDoubted =
         any -> any.host().equals(broker.host()) && any.port() == broker.port();
     boolean isCalm = Math.abs(nowMs - troubledMs) > TROUBLE_LASTS_MS && asked.isEmpty();
-    List<Node> others = new ArrayList<>(isCalm ? witnesses() : brokers.allBrokers());
-    others.removeIf(isDoubted.or(asked::contains));
+    List<Node> others = new ArrayList<>(isCalm || backoffMs > BACKOFF_MS ? witnesses() : brokers.allBrokers());
+    others.removeIf(isDoubted.or(asked::containsKey));
     if (!others.isEmpty()) {
       List<TopicPartition> led =
           used.keySet().stream()
@@ -91,7 +101,7 @@ final class LeaderDoubts {
    * See journal/runs/a-thousand-nodes.md.
    */
   private void ask(Node witness, List<TopicPartition> led) {
-    if (!asked.add(witness)) {
+    if (asked.putIfAbsent(witness, doubtedMs) != null) {
       return;
     }
     if (led.isEmpty()
@@ -122,9 +132,16 @@ final class LeaderDoubts {
           } else if (response.isPresent() && rest.size() > 1) {
             askInTurn(witness, rest.subList(1, rest.size()));
           } else {
-            asked.remove(witness);
+            answered(witness, response.isPresent());
           }
         });
+  }
+
+  /** A quick answer from any broker ends the backoff, and one that never comes does not begin it. */
+  private void answered(Node witness, boolean hasAnswer) {
+    long tookMs = Math.abs(Time.SYSTEM.milliseconds() - asked.remove(witness));
+    long wantedMs = Math.min(TIMES_THE_ANSWER * tookMs, Math.min(2 * backoffMs, LONGEST_BACKOFF_MS));
+    backoffMs = hasAnswer ? Math.max(BACKOFF_MS, wantedMs) : BACKOFF_MS;
   }
 
   private boolean isAsKnown(DescribeTopicPartitionsResponse response, TopicPartition partition) {
@@ -143,7 +160,7 @@ final class LeaderDoubts {
         new MetadataRequest.Builder(List.copyOf(topics), false),
         MetadataResponse.class,
         response -> {
-          asked.remove(witness);
+          answered(witness, response.isPresent());
           response
               .filter(news -> !news.brokers().isEmpty()) // There would be nobody left to ask.
               .filter(this::namesANewerLeader)

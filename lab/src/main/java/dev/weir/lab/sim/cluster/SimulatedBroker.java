@@ -16,11 +16,17 @@ final class SimulatedBroker {
 
   long skewMs;
 
+  /** How fast its followers copy what it appends to Weir's topics. */
+  double replicatesBytesPerMs = Double.POSITIVE_INFINITY;
+
   private final int id;
   private final Link link;
 
   /** Never steps back, as the proof that an idle window has closed assumes. */
   private long clockMs;
+
+  private long appendedBytes;
+  private double replicatedBytes;
 
   SimulatedBroker(int id, Link link) {
     this.id = id;
@@ -41,6 +47,27 @@ final class SimulatedBroker {
 
   void advance(long nowMs) {
     clockMs = Math.max(clockMs, nowMs + skewMs);
+    replicatedBytes =
+        Math.min((double) appendedBytes, replicatedBytes + replicatesBytesPerMs * SimulatedCluster.STEP_MS);
+  }
+
+  /** Puts a write behind all that its followers have yet to copy, and gives the place of its end. */
+  long append(long bytes) {
+    appendedBytes += bytes;
+    return appendedBytes;
+  }
+
+  boolean hasReplicated(long end) {
+    return replicationMs(end) < SimulatedCluster.STEP_MS;
+  }
+
+  /** How long its followers will take to reach a place, at their present speed. */
+  long replicationMs(long end) {
+    return (long) (Math.max(0, (double) end - replicatedBytes) / replicatesBytesPerMs);
+  }
+
+  long appendedBytes() {
+    return appendedBytes;
   }
 
   long clockMs() {

@@ -163,6 +163,16 @@ public final class SimulatedCluster {
         .forEach(node -> node.producer().slowerByMs = ms / 2);
   }
 
+  /** Limits how fast each broker's followers copy partials and reports. */
+  public void replicateAt(double bytesPerSecond) {
+    brokers.forEach(broker -> broker.replicatesBytesPerMs = bytesPerSecond / 1e3);
+  }
+
+  /** The bytes of partials and reports that the busiest broker has appended. */
+  public long mostAppendedBytes() {
+    return brokers.stream().mapToLong(SimulatedBroker::appendedBytes).max().orElseThrow();
+  }
+
   /** Freezes every node that reads. */
   public void pauseReadersFor(long ms) {
     nodes().stream()

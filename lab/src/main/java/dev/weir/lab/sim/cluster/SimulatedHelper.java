@@ -73,7 +73,7 @@ final class SimulatedHelper {
               node.machine().cores(),
               node.readerThread().saved(),
               held.report(workload, node.plans().settledBeforeMs(), nowMs),
-              "");
+              node.readerThread().delay(nowMs));
       tellReader(nowMs);
       var marks = StallWatch.marksOf(node.readerThread().reader(), nowMs);
       stalls.answered(StallWatch.answersOf(node.readerThread().reader(), nowMs));

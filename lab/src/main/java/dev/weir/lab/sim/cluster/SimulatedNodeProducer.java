@@ -9,22 +9,28 @@ import java.util.Queue;
 /**
  * One of a node's Kafka producers. It has one connection to each broker, so a record waits behind
  * all that was sent to that broker before it. One that is not acknowledged is sent again later.
+ * A broker replicates all its writes in order, in a time that follows their bytes.
  */
 final class SimulatedNodeProducer {
 
-  /** From a record's arrival at the leader until the followers have it. */
+  /** The least time from a record's arrival at the leader until the followers have it. */
   private static final long REPLICATION_MS = 5;
 
   private static final class Write {
     final ConnectionDirection.Message message;
+    final long bytes;
     final long delayMs;
     final Runnable append;
     final Runnable acknowledge;
     boolean isAppended;
 
+    /** Its place in the broker's queue for replication; negative until it has one. */
+    long end = -1;
+
     Write(
-        ConnectionDirection.Message message, long delayMs, Runnable append, Runnable acknowledge) {
+        ConnectionDirection.Message message, long bytes, long delayMs, Runnable append, Runnable acknowledge) {
       this.message = message;
+      this.bytes = bytes;
       this.delayMs = delayMs;
       this.append = append;
       this.acknowledge = acknowledge;
@@ -59,14 +65,23 @@ final class SimulatedNodeProducer {
         connections.computeIfAbsent(
             broker, to -> new Connection(node.link().flowTo(to.link()), new ArrayDeque<>()));
     ConnectionDirection.Message message = connection.flow().send(bytes, atMs);
-    connection.writes().add(new Write(message, node.delayMs() + slowerByMs, append, acknowledge));
+    connection.writes().add(new Write(message, bytes, node.delayMs() + slowerByMs, append, acknowledge));
   }
 
   /** Appends and acknowledges the records that have reached a broker which is up. */
   void deliver(long nowMs) {
     for (SimulatedBroker broker : connections.keySet().toArray(SimulatedBroker[]::new)) {
       Queue<Write> writes = connections.get(broker).writes();
-      while (broker.isUp(nowMs) && !writes.isEmpty() && writes.peek().isDue(nowMs)) {
+      for (Write write : writes) {
+        if (!broker.isUp(nowMs) || !write.isDue(nowMs)) {
+          break;
+        }
+        write.end = write.end < 0 ? broker.append(write.bytes) : write.end;
+      }
+      while (broker.isUp(nowMs)
+          && !writes.isEmpty()
+          && writes.peek().end >= 0
+          && broker.hasReplicated(writes.peek().end)) {
         Write write = writes.peek();
         if (!write.isAppended || node.hears()) {
           write.isAppended = true;

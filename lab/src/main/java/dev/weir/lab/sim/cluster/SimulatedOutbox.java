@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.read.SaveTimer;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
@@ -33,6 +34,8 @@ final class SimulatedOutbox {
     }
   }
 
+  final SaveTimer timer = new SaveTimer();
+
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final BiConsumer<Integer, Checkpoint> onSaved;
@@ -52,6 +55,7 @@ final class SimulatedOutbox {
     int partition = header.spans().get(0).partition();
     parcel.isRescue = checkpoints.isEmpty() && !node.readerThread().saved().containsKey(partition);
     savingSamplingRecord.add(parcel);
+    timer.sent(header.windowMs(), checkpoints, (long) atMs);
     node.producer()
         .send(
             cluster.shard(Math.floorMod(header.source(), parcel.partials.size())).leader(),
@@ -73,6 +77,7 @@ final class SimulatedOutbox {
     }
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged == 0) {
       Parcel parcel = savingPartials.remove();
+      timer.saved(nowMs);
       parcel.checkpoints.forEach(onSaved);
       parcel.then.forEach(Runnable::run);
     }

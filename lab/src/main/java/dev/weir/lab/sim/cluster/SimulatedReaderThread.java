@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog.Want;
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
 /**
  * Runs the engine's own {@link Reader} and {@link InputFeed}, on a clock that their work advances.
  */
-final class SimulatedReaderThread {
+final class SimulatedReaderThread implements Reader.Outbox {
 
   /** What a turn of the loop takes, for its system calls. */
   private static final double TURN_MS = 0.05;
@@ -58,7 +59,7 @@ final class SimulatedReaderThread {
     reader =
         new Reader(
             new Reader.Setup(
-                cluster.scanning(decoder), config.isExact(), this::post, ids::nextLong));
+                cluster.scanning(decoder), config.isExact(), this, ids::nextLong));
     reader.room(node.machine().room());
     long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / costs.exactNs());
     log =
@@ -203,7 +204,13 @@ final class SimulatedReaderThread {
     }
   }
 
-  private void post(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+  @Override
+  public SaveDelay delay(long nowMs) {
+    return outbox.timer.delay(nowMs);
+  }
+
+  @Override
+  public void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
     long bytes = output.samplingRecord().reservoirs().length;
     bytes += output.partials().stream().mapToLong(partial -> partial.toBytes().length).sum();
     chargedNs +=

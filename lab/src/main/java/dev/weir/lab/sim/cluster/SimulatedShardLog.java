@@ -222,8 +222,9 @@ final class SimulatedShardLog implements ShardLog {
 
   @Override
   public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
+    long bytes = rows(result) * BYTES_PER_ROW;
     return request(
-        FLUSH_MS + node.delayMs() + (long) node.link().sendingMs(rows(result) * BYTES_PER_ROW),
+        FLUSH_MS + node.delayMs() + (long) node.link().sendingMs(bytes) + shard.leader().replicationMs(shard.leader().appendedBytes()),
         () -> {
           requireClaim();
           open = new Transaction(result, decision, ledger, cluster.nowMs());

@@ -2,6 +2,8 @@ package dev.weir.lab.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
@@ -34,7 +36,13 @@ class LastPartialTest {
 
   @Test
   void butNotIfAnotherPartialWouldOnlyQueueBehindTheLast() {
-    assertThat(strataOfLastPartial(200_000, true)).isGreaterThan(180_000);
+    assertThat(strataOfLastPartial(200_000, 1)).isGreaterThan(180_000);
+  }
+
+  @Test
+  void whileASaveIsOverdueNoOptionalPartialIsSentAtAll() {
+    assertThat(strataOfLastPartial(20_000, 0)).isLessThan(50_000);
+    assertThat(strataOfLastPartial(20_000, 1000)).isGreaterThan(190_000);
   }
 
   @Test
@@ -43,11 +51,11 @@ class LastPartialTest {
   }
 
   private static int strataOfLastPartial(int eventsPerSecond) {
-    return strataOfLastPartial(eventsPerSecond, false);
+    return strataOfLastPartial(eventsPerSecond, 0);
   }
 
   /** Each event is a stratum of its own. */
-  private static int strataOfLastPartial(int eventsPerSecond, boolean isSlowToSave) {
+  private static int strataOfLastPartial(int eventsPerSecond, long unsavedMs) {
     Job job = SimulatedJobs.pacing(95);
     var scanning =
         new BatchScanner.Setup(
@@ -61,8 +69,8 @@ class LastPartialTest {
           }
 
           @Override
-          public boolean isSaving() {
-            return isSlowToSave;
+          public SaveDelay delay(long nowMs) {
+            return new SaveDelay(unsavedMs, 0, Set.of());
           }
         };
     Reader reader = new Reader(new Reader.Setup(scanning, false, outbox, strata::size));
