@@ -22,7 +22,7 @@ public record TopicNames(String namespace, int jobVersion, int source, int topic
   /** The partition of the rescue topic that has readers' progress. */
   public static final int RESCUE_PROGRESS = 0;
 
-  /** The partition of the rescue topic that has plans. */
+  /** The partition of the rescue topic that every node follows: orders, summaries and proofs. */
   public static final int RESCUE_PLANS = 1;
 
   /** The partition of the input-ends topic for losses and stragglers. The first has the ends. */

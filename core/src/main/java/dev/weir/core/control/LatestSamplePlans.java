@@ -29,30 +29,31 @@ public final class LatestSamplePlans implements SampleAllocation {
   private final CompiledJob compiled;
   private final int shards;
   private final Map<Integer, SamplePlan> byShard;
+
+  /** These may be newer than the plans. */
+  private final Map<Integer, PlanSummary> summaries;
+
   private final float unplannedCapacity;
   private final float keyedCountShare;
   private final boolean keysAreHashed;
   private final long graceMs;
 
   public LatestSamplePlans(CompiledJob compiled, int shards) {
-    this(compiled, shards, Map.of());
+    this(compiled, shards, Map.of(), Map.of());
   }
 
-  private LatestSamplePlans(CompiledJob compiled, int shards, Map<Integer, SamplePlan> byShard) {
+  private LatestSamplePlans(CompiledJob compiled, int shards, Map<Integer, SamplePlan> byShard, Map<Integer, PlanSummary> summaries) {
     this.compiled = compiled;
     this.shards = shards;
     this.byShard = byShard;
+    this.summaries = summaries;
     unplannedCapacity = (float) unplannedCapacity(compiled);
     keyedCountShare = keyedCountShare(compiled);
-    int votes = 0;
-    for (SamplePlan plan : byShard.values()) {
-      votes += plan.areKeysHashed() ? plan.strata() : -plan.strata();
-    }
-    keysAreHashed = votes > 0;
+    keysAreHashed = summaries.values().stream().mapToLong(PlanSummary::votesForHashedKeys).sum() > 0;
     graceMs =
-        byShard.size() < shards
+        summaries.size() < shards
             ? 0
-            : byShard.values().stream().mapToLong(SamplePlan::graceMs).min().orElse(0);
+            : summaries.values().stream().mapToLong(PlanSummary::graceMs).min().orElse(0);
   }
 
   /** The share of its planned capacity that the count of keyed events gets. */
@@ -78,7 +79,14 @@ public final class LatestSamplePlans implements SampleAllocation {
     }
     Map<Integer, SamplePlan> updated = new HashMap<>(byShard);
     updated.put(shard, plan);
-    return new LatestSamplePlans(compiled, shards, updated);
+    return new LatestSamplePlans(compiled, shards, updated, summaries).with(plan.summary(shard));
+  }
+
+  /** A copy with a shard's news, and the sample sizes that it had. */
+  public LatestSamplePlans with(PlanSummary summary) {
+    Map<Integer, PlanSummary> updated = new HashMap<>(summaries);
+    updated.put(summary.shard(), summary);
+    return new LatestSamplePlans(compiled, shards, byShard, updated);
   }
 
   /** How readers size their reservoirs. */
@@ -112,14 +120,14 @@ public final class LatestSamplePlans implements SampleAllocation {
 
   /** Every shard has published every window that starts before this; 0 if that is not known. */
   public long settledBeforeMs() {
-    return byShard.size() < shards
+    return summaries.size() < shards
         ? 0
-        : byShard.values().stream().mapToLong(SamplePlan::settledBeforeMs).min().orElseThrow();
+        : summaries.values().stream().mapToLong(PlanSummary::settledBeforeMs).min().orElseThrow();
   }
 
   /** A recent window's events in each partition; empty until there is a plan. */
   public long[] partitionEvents() {
-    SamplePlan plan = byShard.get(0);
-    return plan == null ? new long[0] : plan.partitionEvents();
+    PlanSummary first = summaries.get(0);
+    return first == null ? new long[0] : first.partitionEvents().stream().mapToLong(Long::longValue).toArray();
   }
 }

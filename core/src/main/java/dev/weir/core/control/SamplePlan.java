@@ -80,9 +80,9 @@ public final class SamplePlan {
         settledBeforeMs, ms, partitionEvents, areKeysHashed, channels, hashes, values);
   }
 
-  /** How long after the usual cutoff the shard will wait for partials. */
-  long graceMs() {
-    return graceMs;
+  public PlanSummary summary(int shard) {
+    List<Long> events = shard == 0 ? Arrays.stream(partitionEvents).boxed().toList() : List.of();
+    return new PlanSummary(shard, settledBeforeMs, graceMs, areKeysHashed ? strata() : -strata(), events);
   }
 
   /** Every window of the shard that starts before this is published, and needs no more reading. */

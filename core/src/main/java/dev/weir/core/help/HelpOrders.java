@@ -30,6 +30,14 @@ public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
   public record Order(String node, HelpTask task) {
 
     static final String NOBODY = "";
+
+    void write(WireWriter out) {
+      task.write(out.text(node));
+    }
+
+    static Order read(WireReader in) {
+      return new Order(requireNonNull(in.text()), HelpTask.read(in));
+    }
   }
 
   /** Two planners write each, and one may be behind the other. */
@@ -60,7 +68,7 @@ public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
 
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(madeMs).flag(hasRoom);
-    return out.list(orders, (order, to) -> order.task().write(to.text(order.node()))).seal();
+    return out.list(orders, Order::write).seal();
   }
 
   /** Empty if they are corrupt, or of another version. */
@@ -69,11 +77,7 @@ public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
         bytes,
         in ->
             in.number() == VERSION
-                ? new HelpOrders(in.number(), in.flag(), in.list(HelpOrders::order))
+                ? new HelpOrders(in.number(), in.flag(), in.list(Order::read))
                 : null);
-  }
-
-  private static Order order(WireReader in) {
-    return new Order(requireNonNull(in.text()), HelpTask.read(in));
   }
 }

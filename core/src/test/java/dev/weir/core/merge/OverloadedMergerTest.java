@@ -36,6 +36,7 @@ class OverloadedMergerTest {
   private long nowMs = window(0);
   private long addingMs = 100;
   private long writingMs = 100;
+  private long replicatingMs = PARTIAL_MS;
 
   @BeforeAll
   static void readSomeEvents() {
@@ -74,6 +75,13 @@ class OverloadedMergerTest {
     nowMs += 4 * WINDOW_MS;
 
     assertThat(publish(10)).allMatch(each -> each.isLate() && each.missing() == 0);
+  }
+
+  @Test
+  void oneThatIsBehindOnlyBecauseKafkaIsSlowLeavesNothingOut() {
+    replicatingMs = 2 * PARTIAL_MS;
+
+    assertThat(publish(12).subList(2, 12)).allMatch(each -> each.missing() == 0);
   }
 
   @Test
@@ -130,12 +138,21 @@ class OverloadedMergerTest {
     private long delivered;
     private long claims;
     private int writes;
+    private long waitedMs;
+
+    @Override
+    public long waitedMs() {
+      return waitedMs;
+    }
 
     @Override
     public void poll(long timeoutMs, Listener listener) {
-      long savedMs = window(0) + (delivered + 1) * PARTIAL_MS + READER_LAG_MS;
-      nowMs = Math.max(nowMs, Math.min(savedMs, nowMs + Math.max(1, timeoutMs)));
-      listener.heartbeat(new Heartbeat("me", true, Math.min(nowMs, savedMs)));
+      long sentMs = window(0) + (delivered + 1) * PARTIAL_MS + READER_LAG_MS;
+      long savedMs = sentMs + delivered * (replicatingMs - PARTIAL_MS);
+      long waitMs = Math.max(0, Math.min(savedMs - nowMs, Math.max(1, timeoutMs)));
+      nowMs += waitMs;
+      waitedMs += waitMs;
+      listener.heartbeat(new Heartbeat("me", true, Math.min(nowMs, sentMs)));
       if (savedMs <= nowMs) {
         long held = replica.bytesHeld();
         listener.partial(Optional.of(nextPartial()), delivered++);

@@ -2,6 +2,7 @@ package dev.weir.core.wire;
 
 import static dev.weir.core.Toy.window;
 
+import dev.weir.core.control.PlanSummary;
 import dev.weir.core.Toy;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.CountingJob;
@@ -112,6 +113,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             "ledger", PublicationLedger.startingAt(window(0)).toBytes(), PublicationLedger::parse),
         new RecordKind(
             "plan", SamplePlan.of(new long[] {9}, true, 2, List.of()).toBytes(), SamplePlan::parse),
+        new RecordKind("plan summary", new PlanSummary(0, window(1), 100, -3, List.of(9L)).toBytes(), PlanSummary::parse),
         new RecordKind("claim", new LedgerClaimRecord("node").toBytes(), LedgerClaimRecord::parse),
         new RecordKind(
             "heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),

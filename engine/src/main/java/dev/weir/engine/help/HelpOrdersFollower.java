@@ -1,5 +1,6 @@
 package dev.weir.engine.help;
 
+import dev.weir.core.help.OrderChanges;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.TopicNames;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 /** Hands new orders to a node's reader threads and mergers. */
 public final class HelpOrdersFollower implements AutoCloseable {
   private final Consumer<HelpOrders> onOrders;
+  private final OrderChanges.Reader changes = new OrderChanges.Reader();
   private final TopicFollower.Following following;
   private volatile HelpOrders followed = HelpOrders.NONE;
 
@@ -21,7 +23,7 @@ public final class HelpOrdersFollower implements AutoCloseable {
             TopicFollower.Lane.RESCUE,
             new TopicPartition(context.topics().rescue(), TopicNames.RESCUE_PLANS),
             FollowFrom.END,
-            record -> HelpOrders.parse(record.value()).ifPresent(this::follow));
+            record -> changes.read(record.value()).ifPresent(this::follow));
   }
 
   /** The last that it has handed on. For any thread. */

@@ -1,5 +1,7 @@
 package dev.weir.engine.help;
 
+import java.util.Optional;
+import dev.weir.core.help.OrderChanges;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.help.HelpPlanner;
@@ -35,6 +37,7 @@ public final class HelpPlannerTask implements WorkerThread.Task {
   private final HelpSchedule times;
   private final OrderSender sender;
   private final PartitionCountWatcher partitionCount;
+  private final OrderChanges.Writer changes = new OrderChanges.Writer();
   private Inbox reports;
   private HelpPlanner planner;
 
@@ -95,14 +98,15 @@ public final class HelpPlannerTask implements WorkerThread.Task {
           .flatMap(status -> planner.hear(status, record.timestamp()))
           .ifPresent(sender::made);
     }
-    sender.due(replicas.shards(), followed.get(), nowMs).ifPresent(this::send);
+    Optional<HelpOrders> due = sender.due(replicas.shards(), followed.get(), nowMs);
+    due.ifPresent(orders -> LOG.debug("{}", orders));
+    due.map(orders -> changes.write(orders, nowMs)).or(() -> changes.repeat(followed.get(), nowMs)).ifPresent(this::send);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Another planner sends the same.
-  private void send(HelpOrders orders) {
-    LOG.debug("{}", orders);
+  private void send(byte[] orders) {
     String topic = context.topics().rescue();
-    context.producer().send(context.record(topic, TopicNames.RESCUE_PLANS, null, orders.toBytes()));
+    context.producer().send(context.record(topic, TopicNames.RESCUE_PLANS, null, orders));
   }
 
   @Override

@@ -85,11 +85,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
   private final TransactionalId changersId;
 
-  /** Plans are large, and nothing may wait behind them. */
-  private volatile Producer<byte[], byte[]> planProducer;
-
-  private final PlanSender plans = new PlanSender(this::sendPlan);
-  private final PlanSender gapReports = new PlanSender(this::sendGaps);
+  private final ShardAnnouncer announcer;
   private final SumsSpool spool;
   private final AtomicReference<List<PartitionInfo>> heartbeatsLeaders =
       new AtomicReference<>(List.of());
@@ -121,6 +117,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     this.context = context;
     this.shard = shard;
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
+    announcer = new ShardAnnouncer(context, shard);
     spool =
         new TopicBackedSpool(
             new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir"))),
@@ -214,6 +211,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       changersId.keepKnown();
     }
     follow(heartbeatsLeaders.getAndSet(List.of()));
+    announcer.keepKnown(writer.holdsClaim());
     boolean confirms = receipts.owesAny();
     if (confirms) {
       receipts.settle(Math.min(timeoutMs, RECEIPT_POLL_MS));
@@ -442,26 +440,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void announce(SamplePlan plan) {
-    if (planProducer == null) {
-      planProducer = Producers.open(context.kafka(), ProducerKind.IN_ORDER);
-    }
-    plans.announce(plan.toBytes());
+    announcer.announce(plan);
   }
 
   @Override
   public void report(ShardGaps gaps) {
-    gapReports.announce(gaps.toBytes());
-  }
-
-  private Future<?> sendPlan(byte[] plan) {
-    return planProducer.send(context.record(context.topics().plan(), shard, new byte[1], plan));
-  }
-
-  private Future<?> sendGaps(byte[] gaps) {
-    String topic = context.topics().rescue();
-    return context
-        .producer()
-        .send(context.record(topic, TopicNames.RESCUE_PROGRESS, TopicNames.gapsKey(), gaps));
+    announcer.report(gaps);
   }
 
   @Override
@@ -471,11 +455,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     writer.close();
     spool.clear();
     input.close();
-    plans.close();
-    gapReports.close();
-    if (planProducer != null) {
-      planProducer.close(Duration.ZERO);
-    }
+    announcer.close();
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }

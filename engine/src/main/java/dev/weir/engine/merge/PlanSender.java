@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import java.util.concurrent.CountDownLatch;
 import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaFutures;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a shard's latest plan, or report of gaps, on a thread of its own. A producer blocks for as
+ * Sends a shard's latest plan, summary or report of gaps on a thread of its own. A producer blocks for as
  * long as its topic is absent, and results must not wait for a plan. Each is saved before the next
  * is sent, so a slow Kafka gets fewer of them, and never a queue of stale ones. For any thread.
  */
@@ -25,6 +26,8 @@ final class PlanSender implements AutoCloseable {
   private static final long LAST_PLAN_MS = 500;
 
   private final Function<byte[], Future<?>> send;
+  private final long restMs;
+  private final CountDownLatch closed = new CountDownLatch(1);
   private final AtomicReference<byte[]> unsent = new AtomicReference<>();
   private final ExecutorService thread =
       new ThreadPoolExecutor(
@@ -36,7 +39,9 @@ final class PlanSender implements AutoCloseable {
           new DaemonThreads("weir-plan-sender"),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  PlanSender(Function<byte[], Future<?>> send) {
+  /** After each it rests for so long, unless it is closed. */
+  PlanSender(Function<byte[], Future<?>> send, long restMs) {
+    this.restMs = restMs;
     this.send = send;
   }
 
@@ -50,7 +55,10 @@ final class PlanSender implements AutoCloseable {
     try {
       if (plan != null) {
         KafkaFutures.await(send.apply(plan));
+        var unused = closed.await(restMs, TimeUnit.MILLISECONDS);
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     } catch (KafkaException | IllegalStateException e) {
       LOG.debug("A plan is lost, which costs only accuracy", e);
     }
@@ -59,6 +67,7 @@ final class PlanSender implements AutoCloseable {
   /** The last plan may still go, since it tells readers that a version has ended. */
   @Override
   public void close() {
+    closed.countDown();
     thread.shutdown();
     try {
       if (!thread.awaitTermination(LAST_PLAN_MS, TimeUnit.MILLISECONDS)) {

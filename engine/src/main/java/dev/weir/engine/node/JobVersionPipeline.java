@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.core.control.PlanDemand.Sampling;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.read.Reader;
@@ -64,6 +65,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("proofs", proofs)::abandon);
     readerThreads =
         new ReaderThreads(context, cpu, plans, replicas::isPublishing, restores::isRuledOut);
+    closers.push(context.start("plans", plans.demandBy(() -> sampling(offer)))::close);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
     closers.push(context.start("warm-up", warmUp)::close);
     membership =
@@ -97,6 +99,13 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
             warmUp::isQuietMoment,
             () -> readerThreads.stats().stream().mapToLong(Reader.Stats::events).sum());
     closers.push(context.start("capacity", capacity)::abandon);
+  }
+
+  private Sampling sampling(GroupMembership.Offer offer) {
+    if (!offer.reads() || context.exact()) {
+      return Sampling.NEVER;
+    }
+    return readerThreads.maySampleSoon() ? Sampling.SOON : Sampling.IN_A_BURST;
   }
 
   private void startHelp(GroupMembership.Offer offer) {

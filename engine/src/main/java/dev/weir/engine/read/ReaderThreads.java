@@ -172,6 +172,12 @@ public final class ReaderThreads implements AutoCloseable {
     return workloads().stream().anyMatch(held::reportsEveryRound);
   }
 
+  /** Whether any of its threads decodes only a sample, or is so busy that it soon may. */
+  public synchronized boolean maySampleSoon() {
+    return readerThreads.stream()
+        .anyMatch(each -> each.stats().gainsBySampling() && (!each.stats().decodesAll() || each.workload().isBusy()));
+  }
+
   /** See {@link HeldTasks#hasNews}. */
   public synchronized boolean hasNews() {
     return held.hasNews();

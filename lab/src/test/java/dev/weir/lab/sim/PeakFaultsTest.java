@@ -50,11 +50,7 @@ class PeakFaultsTest {
     assertThat(StudyRun.of("peak --runs 1 --seed 258").exit()).isZero();
   }
 
-  /** Helpers aim to be done 0.4 s before the cutoff, however long their partials take to save. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: HELP-1, a rescue misses the cutoff if partials are slow to save",
-      withExceptions = AssertionError.class)
   void aZonesDeathLeavesNothingUnreadThoughPartialsAreSlowToSave() {
     assertThat(StudyRun.of("peak --save-ms 400 --faults zone --moments=250").exit()).isZero();
   }

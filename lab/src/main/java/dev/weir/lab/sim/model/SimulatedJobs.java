@@ -147,6 +147,11 @@ public final class SimulatedJobs {
         SCHEMA + pacingQuery(95) + filteredQuery(95) + breakdownQuery(95, BREAKDOWN_TARGET));
   }
 
+  /** The same, with more time for each close. */
+  public static Job pacingWithin(int deadlineS) {
+    return JobFile.parse(SCHEMA + pacingQuery(95) + "    deadline: %ds\n".formatted(deadlineS));
+  }
+
   private static String pacingQuery(int confidence) {
     String measures =
         "%s, %s AS impressions, %s AS clicks, %3$s / %2$s AS ctr"
