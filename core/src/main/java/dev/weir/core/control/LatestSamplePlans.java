@@ -42,14 +42,19 @@ public final class LatestSamplePlans implements SampleAllocation {
     this(compiled, shards, Map.of(), Map.of());
   }
 
-  private LatestSamplePlans(CompiledJob compiled, int shards, Map<Integer, SamplePlan> byShard, Map<Integer, PlanSummary> summaries) {
+  private LatestSamplePlans(
+      CompiledJob compiled,
+      int shards,
+      Map<Integer, SamplePlan> byShard,
+      Map<Integer, PlanSummary> summaries) {
     this.compiled = compiled;
     this.shards = shards;
     this.byShard = byShard;
     this.summaries = summaries;
     unplannedCapacity = (float) unplannedCapacity(compiled);
     keyedCountShare = keyedCountShare(compiled);
-    keysAreHashed = summaries.values().stream().mapToLong(PlanSummary::votesForHashedKeys).sum() > 0;
+    keysAreHashed =
+        summaries.values().stream().mapToLong(PlanSummary::votesForHashedKeys).sum() > 0;
     graceMs =
         summaries.size() < shards
             ? 0
@@ -128,6 +133,8 @@ public final class LatestSamplePlans implements SampleAllocation {
   /** A recent window's events in each partition; empty until there is a plan. */
   public long[] partitionEvents() {
     PlanSummary first = summaries.get(0);
-    return first == null ? new long[0] : first.partitionEvents().stream().mapToLong(Long::longValue).toArray();
+    return first == null
+        ? new long[0]
+        : first.partitionEvents().stream().mapToLong(Long::longValue).toArray();
   }
 }

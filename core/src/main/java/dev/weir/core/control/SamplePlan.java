@@ -82,7 +82,8 @@ public final class SamplePlan {
 
   public PlanSummary summary(int shard) {
     List<Long> events = shard == 0 ? Arrays.stream(partitionEvents).boxed().toList() : List.of();
-    return new PlanSummary(shard, settledBeforeMs, graceMs, areKeysHashed ? strata() : -strata(), events);
+    return new PlanSummary(
+        shard, settledBeforeMs, graceMs, areKeysHashed ? strata() : -strata(), events);
   }
 
   /** Every window of the shard that starts before this is published, and needs no more reading. */

@@ -40,8 +40,8 @@ final class MergerOverload {
   }
 
   /**
-   * Whether it has spent most of the time since the last call in waiting for partials. They are then
-   * old because Kafka is slow, and leaving some out would gain nothing.
+   * Whether it has spent most of the time since the last call in waiting for partials. They are
+   * then old because Kafka is slow, and leaving some out would gain nothing.
    *
    * @param waitedMs how long it has waited in all
    */

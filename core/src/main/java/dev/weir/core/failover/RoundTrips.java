@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * What a replicated write to a shard's broker takes, as its heartbeats show. One that was appended
  * behind partials has waited for those to be replicated. A result is written only after that, so
- * such a heartbeat can show that writes are quick, but not that they are slow. For any thread.
+ * such a heartbeat can show that writes are quick, but not that they are slow. For one thread at a time.
  */
 public final class RoundTrips {
   private static final int KEPT = 3;
@@ -18,7 +18,7 @@ public final class RoundTrips {
   private long lastOffset = Long.MAX_VALUE;
 
   /** Takes the acknowledgement of a heartbeat that was sent once the last was saved. */
-  public synchronized void saved(long offset, long heartbeatMs) {
+  public void saved(long offset, long heartbeatMs) {
     boolean followsPartials = offset - lastOffset > MOST_OFFSETS_APART;
     lastOffset = offset;
     if (!followsPartials || heartbeatMs < leastMs()) {
@@ -27,7 +27,7 @@ public final class RoundTrips {
     }
   }
 
-  public synchronized long leastMs() {
+  public long leastMs() {
     return Arrays.stream(tookMs).min().orElseThrow();
   }
 }

@@ -24,8 +24,8 @@ import java.util.TreeMap;
  *
  * <ul>
  *   <li>A reader that is behind passes some offsets unread, and <i>lends</i> them.
- *   <li>A reader is dead, frozen, {@linkplain StallWatch stalled} or unable to save, so the rest of its window is
- *       <i>rescued</i> from its last checkpoints.
+ *   <li>A reader is dead, frozen, {@linkplain StallWatch stalled} or unable to save, so the rest of
+ *       its window is <i>rescued</i> from its last checkpoints.
  *   <li>A shard says that it lacks offsets, and no reader means to read them. That mends whatever
  *       the first two have missed, and any partial that was lost or could not be used.
  * </ul>
@@ -166,7 +166,10 @@ public final class HelpPlanner {
     Map<String, HelperChooser.Helper> helpers = helpers();
     boolean hasRoom =
         !onlyMends
-            && room.judge(helpers.values().stream().map(h -> h.workload()).toList(), roster.isKafkaSlow(), nowMs);
+            && room.judge(
+                helpers.values().stream().map(h -> h.workload()).toList(),
+                roster.isKafkaSlow(),
+                nowMs);
     book.withdraw(given -> given.isOptional && !room.allowsSecondReadings(nowMs));
     chooser = new HelperChooser<>(helpers, times, nowMs);
     if (chooser.hasHelpers()) {
@@ -345,7 +348,7 @@ public final class HelpPlanner {
                 if (at.windowMs() == windowMs) {
                   idle.remove(status.node());
                   if (workload.isBusy()
-                      && !status.saves().closing().contains(partition)
+                      && !roster.onlyWaitsForKafka(status, partition)
                       && !book.isBeingRead(tail)
                       && !book.hasDeliveredTail(tail)) {
                     owed.put(contested(tail), status.node());

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * The form in which {@link HelpOrders} travel. A large cluster has hundreds of tasks, and new orders
- * for each that begins or ends, and every node fetches them all. So long orders are sent as changes
- * to the last, and whole only every few seconds, for a node that has started or missed one.
+ * The form in which {@link HelpOrders} travel. A large cluster has hundreds of tasks, and new
+ * orders for each that begins or ends, and every node fetches them all. So long orders are sent as
+ * changes to the last, and whole only every few seconds, for a node that has started or missed one.
  */
 public final class OrderChanges {
   private static final int VERSION = 500;
@@ -60,10 +60,14 @@ public final class OrderChanges {
       List<Order> before = last.orders.orders();
       Set<Order> kept = new HashSet<>(next.orders());
       List<Integer> removed =
-          IntStream.range(0, before.size()).filter(i -> !kept.contains(before.get(i))).boxed().toList();
+          IntStream.range(0, before.size())
+              .filter(i -> !kept.contains(before.get(i)))
+              .boxed()
+              .toList();
       Set<Order> known = new HashSet<>(before);
       List<Order> added = next.orders().stream().filter(order -> !known.contains(order)).toList();
-      WireWriter out = new WireWriter().number(VERSION).number(last.orders.madeMs()).word(last.hash);
+      WireWriter out =
+          new WireWriter().number(VERSION).number(last.orders.madeMs()).word(last.hash);
       out.number(next.madeMs()).flag(next.hasRoom());
       out.list(removed, (index, to) -> to.number(index)).list(added, Order::write);
       last = last.changed(next.madeMs(), next.hasRoom(), removed, added);
@@ -102,7 +106,9 @@ public final class OrderChanges {
       Optional<Base> read =
           HelpOrders.parse(record)
               .map(Base::of)
-              .or(() -> WireReader.parse(record, in -> in.number() == VERSION ? changed(in) : null));
+              .or(
+                  () ->
+                      WireReader.parse(record, in -> in.number() == VERSION ? changed(in) : null));
       read.ifPresent(bases::push);
       if (bases.size() > BASES_KEPT) {
         bases.removeLast();
@@ -116,7 +122,10 @@ public final class OrderChanges {
       return bases.stream()
           .filter(base -> base.orders.madeMs() == madeMs && base.hash == hash)
           .findFirst()
-          .map(base -> base.changed(in.number(), in.flag(), in.list(WireReader::integer), in.list(Order::read)))
+          .map(
+              base ->
+                  base.changed(
+                      in.number(), in.flag(), in.list(WireReader::integer), in.list(Order::read)))
           .orElse(null);
     }
   }

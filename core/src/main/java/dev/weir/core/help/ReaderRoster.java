@@ -102,7 +102,10 @@ final class ReaderRoster {
     long[] sorted =
         nodes.values().stream()
             .filter(heard -> silentMs(heard) <= longestPauseMs() + usualSaveMs)
-            .filter(heard -> !heard.status().checkpoints().isEmpty() || heard.status().saves().unsavedMs() > 0)
+            .filter(
+                heard ->
+                    !heard.status().checkpoints().isEmpty()
+                        || heard.status().saves().unsavedMs() > 0)
             .mapToLong(heard -> heard.status().saves().expectedMs())
             .sorted()
             .toArray();
@@ -112,6 +115,14 @@ final class ReaderRoster {
   /** Whether saves take so long that no help could be in time. */
   boolean isKafkaSlow() {
     return usualSaveMs >= Math.max(SLOW_SAVE_MS, times.schedule().deadlineMs() / 2);
+  }
+
+  /**
+   * Whether a reader has read a partition's window to its end, and a rival's partial would take as
+   * long to save. If others' saves are quick, it is the reader that is slow.
+   */
+  boolean onlyWaitsForKafka(ReaderStatus reader, int partition) {
+    return usualSaveMs >= 2 * times.roundMs() && reader.saves().closing().contains(partition);
   }
 
   private boolean cannotSave(Heard heard) {

@@ -2,9 +2,9 @@ package dev.weir.core.help;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -22,7 +22,12 @@ import java.util.TreeMap;
  * @param zone empty if it names none
  */
 public record ReaderStatus(
-    String node, double cpus, Map<Integer, Checkpoint> checkpoints, Work work, String zone, SaveDelay saves) {
+    String node,
+    double cpus,
+    Map<Integer, Checkpoint> checkpoints,
+    Work work,
+    String zone,
+    SaveDelay saves) {
 
   private static final int VERSION = 4;
 
@@ -48,7 +53,8 @@ public record ReaderStatus(
   }
 
   /** Of a node that names no zone. */
-  public ReaderStatus(String node, double cpus, Map<Integer, Checkpoint> checkpoints, Work work, SaveDelay saves) {
+  public ReaderStatus(
+      String node, double cpus, Map<Integer, Checkpoint> checkpoints, Work work, SaveDelay saves) {
     this(node, cpus, checkpoints, work, "", saves);
   }
 

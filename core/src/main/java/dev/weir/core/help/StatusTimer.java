@@ -10,6 +10,9 @@ import dev.weir.core.job.HelpSchedule;
  */
 public final class StatusTimer {
 
+  /** A slow acknowledgement must not delay the next report, or the node would look dead. */
+  public static final int MOST_UNSAVED = 10;
+
   static final long PERIOD_MS = 1000;
 
   /** Readers save their partials just after each whole second. */

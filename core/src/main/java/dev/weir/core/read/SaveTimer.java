@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Measures an outbox's {@link SaveDelay}. Outputs are saved in order. For any thread. */
+/** Measures an outbox's {@link SaveDelay}. Outputs are saved in order. For one thread at a time. */
 public final class SaveTimer {
 
   /** A save that is longer ago says nothing of the next. */
@@ -20,7 +20,7 @@ public final class SaveTimer {
   private long earlierMs;
 
   /** Notes an output of a window, with the checkpoints that it leads to. */
-  public synchronized void sent(long windowMs, Map<Integer, Checkpoint> checkpoints, long nowMs) {
+  public void sent(long windowMs, Map<Integer, Checkpoint> checkpoints, long nowMs) {
     List<Integer> closing =
         checkpoints.keySet().stream()
             .filter(partition -> checkpoints.get(partition).windowMs() > windowMs)
@@ -28,14 +28,14 @@ public final class SaveTimer {
     unsaved.add(new Unsaved(nowMs, closing));
   }
 
-  public synchronized void saved(long nowMs) {
+  public void saved(long nowMs) {
     earlierMs = lastMs;
     lastMs = Math.max(1, nowMs - unsaved.remove().sentMs);
     savedMs = nowMs;
   }
 
   /** The usual time is the shorter of the last two, since one stall is not yet slowness. */
-  public synchronized SaveDelay delay(long nowMs) {
+  public SaveDelay delay(long nowMs) {
     Set<Integer> closing = new TreeSet<>();
     unsaved.forEach(each -> closing.addAll(each.closing));
     return new SaveDelay(

@@ -3,12 +3,11 @@ package dev.weir.core.help;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.Toy;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.slice.Gap;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.core.slice.LogMark;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -142,7 +142,11 @@ class HelpPlannerTest {
     var lent = new HelpTask(hole(80, 120), 1, true, 40);
     var passed = new HelpTask.Progress(last().tasksOf("a").get(0), hole(120, Gap.END));
     var work = new ReaderStatus.Work(ReaderLoad.NONE, true, List.of(lent), List.of(passed));
-    rounds(200, 300, busy("frozen", 0, List.of()), new ReaderStatus("a", 1, Map.of(), work, SaveDelay.NONE));
+    rounds(
+        200,
+        300,
+        busy("frozen", 0, List.of()),
+        new ReaderStatus("a", 1, Map.of(), work, SaveDelay.NONE));
 
     assertThat(last().orders()).extracting(HelpOrders.Order::task).contains(lent);
   }
@@ -261,16 +265,19 @@ class HelpPlannerTest {
     planner.inputHas(4);
     rounds(-400, 100, unsavedFor(5000, "cut", 0), node("a", READING, 1), node("b", READING, 2));
 
-    assertThat(last().orders()).extracting(order -> order.task().gap().partition()).containsExactly(0, 3);
+    assertThat(last().orders())
+        .extracting(order -> order.task().gap().partition())
+        .containsExactly(0, 3);
     assertThat(last().tasksOf("cut")).isEmpty();
   }
 
   @Test
   void whileMostReadersAreSlowToSaveNobodyIsRescuedAndNobodyMayLend() {
-    rounds(-2000, -1900, busy("quiet", 0, List.of()), busy("a", 1, List.of()));
+    rounds(-2100, -1900, busy("quiet", 0, List.of()), busy("a", 1, List.of()));
     assertThat(last().hasRoom()).isTrue();
 
-    rounds(-1900, 1300, unsavedFor(1500, "a", 1), unsavedFor(1200, "b", 2), unsavedFor(1100, "c", 3));
+    rounds(
+        -1900, 1300, unsavedFor(1500, "a", 1), unsavedFor(1200, "b", 2), unsavedFor(1100, "c", 3));
 
     assertThat(plans).allMatch(each -> each.orders().isEmpty());
     assertThat(last().hasRoom()).isFalse();
@@ -278,17 +285,18 @@ class HelpPlannerTest {
 
   @Test
   void aReaderThatIsDoneButUnsavedGetsNoRival() {
-    ReaderStatus done = with(busy("slow", 0, List.of()), new SaveDelay(600, 600, Set.of(0)));
-    rounds(0, 1000, done, idle("a", 1), idle("b", 2));
+    var work = new ReaderStatus.Work(new ReaderLoad(1, 10, 4, 0, 0), true, List.of(), List.of());
+    var slow = new ReaderStatus("slow", 1, Map.of(0, READING), work, SaveDelay.NONE);
+    rounds(0, 700, with(slow, new SaveDelay(600, 600, Set.of(0))), idle("a", 1), idle("b", 2));
     assertThat(last().orders()).isEmpty();
 
-    rounds(1000, 1100, busy("slow", 0, List.of()), idle("a", 1), idle("b", 2));
+    rounds(700, 800, slow, idle("a", 1), idle("b", 2));
     assertThat(last().orders()).isNotEmpty();
   }
 
   private static ReaderStatus idle(String name, int partition) {
-    var work = new ReaderStatus.Work(new ReaderLoad(1, 1e6, 1, 0, 0), true, List.of(), List.of());
-    return new ReaderStatus(name, 1, Map.of(partition, FINISHED), work, SaveDelay.NONE);
+    var work = new ReaderStatus.Work(new ReaderLoad(1, 1000, 1, 0, 0), true, List.of(), List.of());
+    return new ReaderStatus(name, 1, Map.of(partition, FINISHED), work, new SaveDelay(0, 600, Set.of()));
   }
 
   private static ReaderStatus unsavedFor(long ms, String name, int partition) {

@@ -4,12 +4,12 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.Toy;
 import dev.weir.core.help.HelpOrders.Order;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.slice.Gap;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.core.slice.LogMark;
@@ -365,7 +365,8 @@ class LoanPlanningTest {
                     1,
                     checkpoints.getOrDefault(name, Map.of(Integer.parseInt(name), READING)),
                     loans,
-                    zones.getOrDefault(name, ""), SaveDelay.NONE);
+                    zones.getOrDefault(name, ""),
+                    SaveDelay.NONE);
             if (!plannerIsAway) {
               planner
                   .hear(ReaderStatus.parse(report.toBytes()).orElseThrow(), nowMs)

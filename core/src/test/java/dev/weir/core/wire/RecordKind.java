@@ -2,7 +2,6 @@ package dev.weir.core.wire;
 
 import static dev.weir.core.Toy.window;
 
-import dev.weir.core.control.PlanSummary;
 import dev.weir.core.Toy;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.CountingJob;
@@ -10,6 +9,7 @@ import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.compose.RoomHistory;
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.control.PlanSummary;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.failover.Heartbeat;
@@ -113,7 +113,10 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             "ledger", PublicationLedger.startingAt(window(0)).toBytes(), PublicationLedger::parse),
         new RecordKind(
             "plan", SamplePlan.of(new long[] {9}, true, 2, List.of()).toBytes(), SamplePlan::parse),
-        new RecordKind("plan summary", new PlanSummary(0, window(1), 100, -3, List.of(9L)).toBytes(), PlanSummary::parse),
+        new RecordKind(
+            "plan summary",
+            new PlanSummary(0, window(1), 100, -3, List.of(9L)).toBytes(),
+            PlanSummary::parse),
         new RecordKind("claim", new LedgerClaimRecord("node").toBytes(), LedgerClaimRecord::parse),
         new RecordKind(
             "heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),

@@ -1,7 +1,7 @@
 package dev.weir.engine.help;
 
-import dev.weir.core.help.OrderChanges;
 import dev.weir.core.help.HelpOrders;
+import dev.weir.core.help.OrderChanges;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.FollowFrom;

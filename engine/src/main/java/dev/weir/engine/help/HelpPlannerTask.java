@@ -1,10 +1,9 @@
 package dev.weir.engine.help;
 
-import java.util.Optional;
-import dev.weir.core.help.OrderChanges;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.help.HelpPlanner;
+import dev.weir.core.help.OrderChanges;
 import dev.weir.core.help.OrderSender;
 import dev.weir.core.help.ReaderStatus;
 import dev.weir.core.job.HelpSchedule;
@@ -18,6 +17,7 @@ import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.follow.Inbox;
 import dev.weir.kafka.follow.TopicFollower;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -100,7 +100,9 @@ public final class HelpPlannerTask implements WorkerThread.Task {
     }
     Optional<HelpOrders> due = sender.due(replicas.shards(), followed.get(), nowMs);
     due.ifPresent(orders -> LOG.debug("{}", orders));
-    due.map(orders -> changes.write(orders, nowMs)).or(() -> changes.repeat(followed.get(), nowMs)).ifPresent(this::send);
+    due.map(orders -> changes.write(orders, nowMs))
+        .or(() -> changes.repeat(followed.get(), nowMs))
+        .ifPresent(this::send);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Another planner sends the same.

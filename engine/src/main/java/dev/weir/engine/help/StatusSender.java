@@ -17,8 +17,6 @@ import java.util.function.Supplier;
 /** Sends a reader node's status. It has a thread of its own, so it never waits behind a scan. */
 public final class StatusSender implements WorkerThread.Task {
 
-  private static final int MOST_UNACKNOWLEDGED = 10;
-
   private final NodeContext context;
   private final String zone;
   private final ReaderThreads readerThreads;
@@ -64,9 +62,7 @@ public final class StatusSender implements WorkerThread.Task {
     if (awaited.isDone()) {
       awaited = send();
       sentSince = 0;
-    } else if (sentSince
-        // A slow acknowledgement must not delay the next report, or the node would look dead.
-        < MOST_UNACKNOWLEDGED) {
+    } else if (sentSince < StatusTimer.MOST_UNSAVED) {
       var unused = send();
       sentSince++;
     }

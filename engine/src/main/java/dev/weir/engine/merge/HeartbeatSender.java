@@ -55,7 +55,9 @@ final class HeartbeatSender implements WorkerThread.Task {
             record,
             (saved, error) -> {
               if (error == null) {
-                log.heartbeatWasSaved(saved.offset(), log.nowMs() - heartbeat.sentMs(),
+                log.heartbeatWasSaved(
+                    saved.offset(),
+                    log.nowMs() - heartbeat.sentMs(),
                     StockClients.knownPartitions(producer, topic));
               }
             });

@@ -1,11 +1,11 @@
 package dev.weir.engine.merge;
 
-import dev.weir.core.failover.RoundTrips;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.InputStatus;
 import dev.weir.core.failover.LedgerClaimRecord;
+import dev.weir.core.failover.RoundTrips;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -29,28 +29,22 @@ import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.loss.RestoreWatcher;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.KafkaInternalRules;
-import dev.weir.kafka.produce.Producers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -142,12 +136,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** Kafka has acknowledged a heartbeat, so its producer knows the leader. For any thread. */
   void heartbeatWasSaved(long offset, long tookMs, List<PartitionInfo> leaders) {
     heartbeatsLeaders.set(leaders);
-    roundTrips.saved(offset, tookMs);
+    synchronized (roundTrips) {roundTrips.saved(offset, tookMs);}
   }
 
   @Override
   public long roundTripMs() {
-    return roundTrips.leastMs();
+    synchronized (roundTrips) {return roundTrips.leastMs();}
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.weir.engine.merge;
 
-import java.util.concurrent.CountDownLatch;
 import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaFutures;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -15,9 +15,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a shard's latest plan, summary or report of gaps on a thread of its own. A producer blocks for as
- * long as its topic is absent, and results must not wait for a plan. Each is saved before the next
- * is sent, so a slow Kafka gets fewer of them, and never a queue of stale ones. For any thread.
+ * Sends a shard's latest plan, summary or report of gaps on a thread of its own. A producer blocks
+ * for as long as its topic is absent, and results must not wait for a plan. Each is saved before
+ * the next is sent, so a slow Kafka gets fewer of them, and never a queue of stale ones. For any
+ * thread.
  */
 final class PlanSender implements AutoCloseable {
 

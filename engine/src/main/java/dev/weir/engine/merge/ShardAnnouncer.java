@@ -37,7 +37,8 @@ final class ShardAnnouncer implements AutoCloseable {
     // A backlog's windows are published in quick succession, and only the last one's plan counts.
     plans = new PlanSender(this::sendPlan, context.compiled().job().windowLengthMs() / 2);
     summaries = new PlanSender(bytes -> send(TopicNames.RESCUE_PLANS, null, bytes), 0);
-    gapReports = new PlanSender(bytes -> send(TopicNames.RESCUE_PROGRESS, TopicNames.gapsKey(), bytes), 0);
+    gapReports =
+        new PlanSender(bytes -> send(TopicNames.RESCUE_PROGRESS, TopicNames.gapsKey(), bytes), 0);
   }
 
   void announce(SamplePlan plan) {
@@ -71,7 +72,9 @@ final class ShardAnnouncer implements AutoCloseable {
   }
 
   private Future<?> send(int partition, byte[] key, byte[] value) {
-    return context.producer().send(context.record(context.topics().rescue(), partition, key, value));
+    return context
+        .producer()
+        .send(context.record(context.topics().rescue(), partition, key, value));
   }
 
   @Override

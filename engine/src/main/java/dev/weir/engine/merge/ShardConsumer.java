@@ -2,7 +2,6 @@ package dev.weir.engine.merge;
 
 import static java.util.Map.entry;
 
-import java.util.concurrent.TimeUnit;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;

@@ -37,7 +37,11 @@ final class SamplePlanFollower implements Supplier<LatestSamplePlans>, AutoClose
 
     Shard(int number) {
       this.number = number;
-      demand = new PlanDemand(windowLengthMs, context.manifest().shards(), ThreadLocalRandom.current().nextDouble());
+      demand =
+          new PlanDemand(
+              windowLengthMs,
+              context.manifest().shards(),
+              ThreadLocalRandom.current().nextDouble());
     }
 
     void follow(boolean isWanted) {
@@ -112,7 +116,8 @@ final class SamplePlanFollower implements Supplier<LatestSamplePlans>, AutoClose
 
   private synchronized void hear(Shard shard, SamplePlan plan, int bytes) {
     LatestSamplePlans withPlan = plans.with(shard.number, plan);
-    long ageMs = shard.summary == null ? -1 : shard.summary.settledBeforeMs() - plan.settledBeforeMs();
+    long ageMs =
+        shard.summary == null ? -1 : shard.summary.settledBeforeMs() - plan.settledBeforeMs();
     plans = ageMs < 0 ? withPlan : withPlan.with(shard.summary);
     shard.demand.fetched(bytes, context.clock().nowMs());
     if (shard.hasBrought && ageMs > windowLengthMs) {

@@ -1,11 +1,10 @@
 package dev.weir.engine.read;
 
-import org.apache.kafka.clients.producer.ProducerRecord;
-import dev.weir.core.read.SaveTimer;
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.read.SaveDelay;
+import dev.weir.core.read.SaveTimer;
 import dev.weir.core.recount.SchemaMiss;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
@@ -24,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,7 +91,9 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     PendingOutput pending = new PendingOutput(output, checkpoints);
     bytes += pending.bytes;
     savingSamplingRecord.add(pending);
-    timer.sent(output.samplingRecord().header().windowMs(), checkpoints, context.clock().nowMs());
+    synchronized (timer) {
+timer.sent(output.samplingRecord().header().windowMs(), checkpoints, context.clock().nowMs());
+}
     int partition =
         Math.floorMod(output.samplingRecord().header().source(), context.manifest().shards());
     pending.unacknowledged.set(1);
@@ -172,7 +174,9 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged.get() == 0) {
       PendingOutput pending = savingPartials.remove();
       bytes -= pending.bytes;
-      timer.saved(context.clock().nowMs());
+      synchronized (timer) {
+timer.saved(context.clock().nowMs());
+}
       onSaved.accept(pending.checkpoints);
       timeSave(pending.output.samplingRecord().header().windowMs());
       pending.then.forEach(Runnable::run);
@@ -241,6 +245,8 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   /** For any thread. */
   @Override
   public SaveDelay delay(long nowMs) {
-    return timer.delay(nowMs);
+    synchronized (timer) {
+return timer.delay(nowMs);
+}
   }
 }

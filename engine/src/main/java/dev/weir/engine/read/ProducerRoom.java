@@ -17,7 +17,9 @@ final class ProducerRoom {
   private final Set<Runnable> waiting = new LinkedHashSet<>();
   private long heldBytes;
 
-  /** Takes the room for a record if there is any, and otherwise runs something once there may be. */
+  /**
+   * Takes the room for a record if there is any, and otherwise runs something once there may be.
+   */
   synchronized boolean take(int recordBytes, Runnable whenFreed) {
     if (heldBytes > 0 && heldBytes + charge(recordBytes) > MOST_BYTES) {
       waiting.add(whenFreed);

@@ -2,7 +2,6 @@ package dev.weir.engine.read;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog;
@@ -14,6 +13,7 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.engine.InputConnection;
@@ -99,7 +99,12 @@ final class ReaderThread implements WorkerThread.Task {
     input = context.source().connect();
     outbox =
         new KafkaReaderOutbox(
-            context, shared.producerRoom(), shared.onSaved(), input::wakeUp, shared.outboxBytes(), shared.mayRecordLoss());
+            context,
+            shared.producerRoom(),
+            shared.onSaved(),
+            input::wakeUp,
+            shared.outboxBytes(),
+            shared.mayRecordLoss());
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(

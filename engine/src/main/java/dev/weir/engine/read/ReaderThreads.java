@@ -1,6 +1,5 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.ThreadBalancer;
 import dev.weir.core.help.HeldTasks;
@@ -12,6 +11,7 @@ import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.engine.HeapShare;
@@ -162,7 +162,9 @@ public final class ReaderThreads implements AutoCloseable {
         held.report(ReaderLoad.total(workloads()), shared.plans().get().settledBeforeMs(), nowMs);
     divideHelp();
     SaveDelay saves =
-        readerThreads.stream().map(each -> each.saveDelay(nowMs)).reduce(SaveDelay.NONE, SaveDelay::plus);
+        readerThreads.stream()
+            .map(each -> each.saveDelay(nowMs))
+            .reduce(SaveDelay.NONE, SaveDelay::plus);
     var all = new ReaderStatus(context.node(), rescueCpus(), saved(), work, saves);
     return stalls.withoutStalled(all, marks, nowMs);
   }
@@ -175,7 +177,10 @@ public final class ReaderThreads implements AutoCloseable {
   /** Whether any of its threads decodes only a sample, or is so busy that it soon may. */
   public synchronized boolean maySampleSoon() {
     return readerThreads.stream()
-        .anyMatch(each -> each.stats().gainsBySampling() && (!each.stats().decodesAll() || each.workload().isBusy()));
+        .anyMatch(
+            each ->
+                each.stats().gainsBySampling()
+                    && (!each.stats().decodesAll() || each.workload().isBusy()));
   }
 
   /** See {@link HeldTasks#hasNews}. */

@@ -23,7 +23,8 @@ class PlanSenderTest {
                 lastSent.complete(plan[0]);
               }
               return topicIsBack;
-            }, 0)) {
+            },
+            0)) {
       for (byte number = 0; number <= 9; number++) {
         plans.announce(new byte[] {number});
       }
@@ -43,7 +44,8 @@ class PlanSenderTest {
             plan -> {
               sent.add(plan[0]);
               return saved;
-            }, 0)) {
+            },
+            0)) {
       plans.announce(new byte[] {0});
       assertThat(sent.take()).isZero();
       for (byte number = 1; number <= 9; number++) {

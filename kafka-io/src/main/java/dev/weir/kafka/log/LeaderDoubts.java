@@ -1,14 +1,12 @@
 package dev.weir.kafka.log;
 
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -47,7 +45,7 @@ final class LeaderDoubts {
   private final BrokerClient brokers;
   private final RecreationAwareMetadata metadata;
   private final Collection<String> topics;
-  
+
   /** Those that owe an answer, with when they were asked. */
   private final Map<Node, Long> asked = new HashMap<>();
 
@@ -76,7 +74,8 @@ final class LeaderDoubts {
     Predicate<Node> isDoubted =
         any -> any.host().equals(broker.host()) && any.port() == broker.port();
     boolean isCalm = Math.abs(nowMs - troubledMs) > TROUBLE_LASTS_MS && asked.isEmpty();
-    List<Node> others = new ArrayList<>(isCalm || backoffMs > BACKOFF_MS ? witnesses() : brokers.allBrokers());
+    List<Node> others =
+        new ArrayList<>(isCalm || backoffMs > BACKOFF_MS ? witnesses() : brokers.allBrokers());
     others.removeIf(isDoubted.or(asked::containsKey));
     if (!others.isEmpty()) {
       List<TopicPartition> led =
@@ -137,10 +136,13 @@ final class LeaderDoubts {
         });
   }
 
-  /** A quick answer from any broker ends the backoff, and one that never comes does not begin it. */
+  /**
+   * A quick answer from any broker ends the backoff, and one that never comes does not begin it.
+   */
   private void answered(Node witness, boolean hasAnswer) {
     long tookMs = Math.abs(Time.SYSTEM.milliseconds() - asked.remove(witness));
-    long wantedMs = Math.min(TIMES_THE_ANSWER * tookMs, Math.min(2 * backoffMs, LONGEST_BACKOFF_MS));
+    long wantedMs =
+        Math.min(TIMES_THE_ANSWER * tookMs, Math.min(2 * backoffMs, LONGEST_BACKOFF_MS));
     backoffMs = hasAnswer ? Math.max(BACKOFF_MS, wantedMs) : BACKOFF_MS;
   }
 

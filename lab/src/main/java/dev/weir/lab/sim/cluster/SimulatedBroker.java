@@ -48,10 +48,14 @@ final class SimulatedBroker {
   void advance(long nowMs) {
     clockMs = Math.max(clockMs, nowMs + skewMs);
     replicatedBytes =
-        Math.min((double) appendedBytes, replicatedBytes + replicatesBytesPerMs * SimulatedCluster.STEP_MS);
+        Math.min(
+            (double) appendedBytes,
+            replicatedBytes + replicatesBytesPerMs * SimulatedCluster.STEP_MS);
   }
 
-  /** Puts a write behind all that its followers have yet to copy, and gives the place of its end. */
+  /**
+   * Puts a write behind all that its followers have yet to copy, and gives the place of its end.
+   */
   long append(long bytes) {
     appendedBytes += bytes;
     return appendedBytes;

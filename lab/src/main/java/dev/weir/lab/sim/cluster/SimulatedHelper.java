@@ -27,6 +27,7 @@ final class SimulatedHelper {
   private HelpPlanner planner;
   private int reportsRead;
   private int ordersRead;
+  private int unsavedReports;
   private HelpOrders followed = HelpOrders.NONE;
 
   SimulatedHelper(SimulatedCluster cluster, SimulatedNode node) {
@@ -78,16 +79,17 @@ final class SimulatedHelper {
       var marks = StallWatch.marksOf(node.readerThread().reader(), nowMs);
       stalls.answered(StallWatch.answersOf(node.readerThread().reader(), nowMs));
       var progress = stalls.withoutStalled(all, marks, nowMs);
-      if (topic.isUp(nowMs)) {
+      if (topic.isUp(nowMs) && unsavedReports < StatusTimer.MOST_UNSAVED) {
         reporter.sends(progress);
-        write(progress.toBytes(), () -> topic.append(progress));
+        unsavedReports++;
+        write(progress.toBytes(), () -> topic.append(progress), () -> unsavedReports--);
       }
     }
   }
 
-  private void write(byte[] record, Runnable append) {
+  private void write(byte[] record, Runnable append, Runnable saved) {
     node.controlProducer()
-        .send(topic.leader(), record.length, (double) cluster.nowMs(), append, () -> {});
+        .send(topic.leader(), record.length, (double) cluster.nowMs(), append, saved);
   }
 
   private void follow(long nowMs) {
@@ -124,7 +126,7 @@ final class SimulatedHelper {
         .forEach(sender::made);
     sender
         .due(shards, followed, nowMs)
-        .ifPresent(orders -> write(orders.toBytes(), () -> topic.append(orders)));
+        .ifPresent(orders -> write(orders.toBytes(), () -> topic.append(orders), () -> {}));
     reportsRead = reports.size();
   }
 }

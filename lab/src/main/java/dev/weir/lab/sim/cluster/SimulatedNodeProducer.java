@@ -8,8 +8,8 @@ import java.util.Queue;
 
 /**
  * One of a node's Kafka producers. It has one connection to each broker, so a record waits behind
- * all that was sent to that broker before it. One that is not acknowledged is sent again later.
- * A broker replicates all its writes in order, in a time that follows their bytes.
+ * all that was sent to that broker before it. One that is not acknowledged is sent again later. A
+ * broker replicates all its writes in order, in a time that follows their bytes.
  */
 final class SimulatedNodeProducer {
 
@@ -28,7 +28,11 @@ final class SimulatedNodeProducer {
     long end = -1;
 
     Write(
-        ConnectionDirection.Message message, long bytes, long delayMs, Runnable append, Runnable acknowledge) {
+        ConnectionDirection.Message message,
+        long bytes,
+        long delayMs,
+        Runnable append,
+        Runnable acknowledge) {
       this.message = message;
       this.bytes = bytes;
       this.delayMs = delayMs;
@@ -65,7 +69,9 @@ final class SimulatedNodeProducer {
         connections.computeIfAbsent(
             broker, to -> new Connection(node.link().flowTo(to.link()), new ArrayDeque<>()));
     ConnectionDirection.Message message = connection.flow().send(bytes, atMs);
-    connection.writes().add(new Write(message, bytes, node.delayMs() + slowerByMs, append, acknowledge));
+    connection
+        .writes()
+        .add(new Write(message, bytes, node.delayMs() + slowerByMs, append, acknowledge));
   }
 
   /** Appends and acknowledges the records that have reached a broker which is up. */

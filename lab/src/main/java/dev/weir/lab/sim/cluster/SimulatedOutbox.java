@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.read.SaveTimer;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.SaveTimer;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayDeque;

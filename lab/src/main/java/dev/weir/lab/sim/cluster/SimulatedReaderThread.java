@@ -1,6 +1,5 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog.Want;
@@ -9,6 +8,7 @@ import dev.weir.core.read.CursorGroup;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.HelpTask;
@@ -58,8 +58,7 @@ final class SimulatedReaderThread implements Reader.Outbox {
     outbox = new SimulatedOutbox(cluster, node, this::reached);
     reader =
         new Reader(
-            new Reader.Setup(
-                cluster.scanning(decoder), config.isExact(), this, ids::nextLong));
+            new Reader.Setup(cluster.scanning(decoder), config.isExact(), this, ids::nextLong));
     reader.room(node.machine().room());
     long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / costs.exactNs());
     log =

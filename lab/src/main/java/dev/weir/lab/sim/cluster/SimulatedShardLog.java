@@ -72,6 +72,9 @@ final class SimulatedShardLog implements ShardLog {
   private Transaction open;
   private SimulatedRequest request;
   private SamplePlan plan;
+  private ShardGaps unsentGaps;
+  private boolean isSavingGaps;
+  private boolean isSavingHeartbeat;
 
   SimulatedShardLog(SimulatedCluster cluster, SimulatedNode node, int number) {
     this.cluster = cluster;
@@ -224,7 +227,10 @@ final class SimulatedShardLog implements ShardLog {
   public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
     long bytes = rows(result) * BYTES_PER_ROW;
     return request(
-        FLUSH_MS + node.delayMs() + (long) node.link().sendingMs(bytes) + shard.leader().replicationMs(shard.leader().appendedBytes()),
+        FLUSH_MS
+            + node.delayMs()
+            + (long) node.link().sendingMs(bytes)
+            + shard.leader().replicationMs(shard.leader().appendedBytes()),
         () -> {
           requireClaim();
           open = new Transaction(result, decision, ledger, cluster.nowMs());
@@ -291,33 +297,36 @@ final class SimulatedShardLog implements ShardLog {
 
   @Override
   public void report(ShardGaps gaps) {
+    unsentGaps = gaps;
+    sendGaps();
+  }
+
+  /** As in the engine, each is saved before the latest is sent. */
+  private void sendGaps() {
     RescueTopic topic = cluster.rescueTopic();
-    if (topic.isUp(cluster.nowMs())) {
-      node.controlProducer()
-          .send(
-              topic.leader(),
-              gaps.toBytes().length,
-              (double) nowMs(),
-              () -> topic.append(gaps),
-              () -> {});
+    ShardGaps gaps = unsentGaps;
+    if (gaps != null && !isSavingGaps) {
+      unsentGaps = null;
+      isSavingGaps = topic.isUp(cluster.nowMs());
+      if (isSavingGaps) {
+        node.controlProducer()
+            .send(topic.leader(), gaps.toBytes().length, (double) nowMs(), () -> topic.append(gaps), () -> isSavingGaps = false);
+      }
     }
   }
 
   void send(Heartbeat heartbeat) {
-    if (isInTouch()) {
+    if (isInTouch() && !isSavingHeartbeat) {
+      isSavingHeartbeat = true;
       int bytes = heartbeat.toBytes().length;
       node.controlProducer()
-          .send(
-              shard.leader(),
-              bytes,
-              (double) cluster.nowMs(),
-              () -> shard.append(heartbeat),
-              () -> {});
+          .send(shard.leader(), bytes, (double) cluster.nowMs(), () -> shard.append(heartbeat), () -> isSavingHeartbeat = false);
     }
   }
 
   /** Lets what the replica has asked for take effect, if it can reach the broker. */
   void sendRequest(long nowMs) {
+    sendGaps();
     if (!isBusy(nowMs) && shard.leader().isUp(nowMs)) {
       if (plan != null) {
         cluster.announce(number, plan);

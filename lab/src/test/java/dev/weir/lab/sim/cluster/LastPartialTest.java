@@ -2,13 +2,12 @@ package dev.weir.lab.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import dev.weir.core.read.SaveDelay;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedDecoder;
@@ -17,6 +16,7 @@ import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -43,8 +43,7 @@ class SlowReplicationTest {
     struck.replicateAt(1.3 * need);
     struck.runUntil(END_MS);
 
-    for (int w = 0; w <= THIRD_AFTER; w++) System.out.println(shards + " " + w + " " + struck.witness().intake(w));
-    System.out.println("bytes " + struck.mostAppendedBytes() + " " + calm.mostAppendedBytes());
+    for (int w = 0; w <= THIRD_AFTER; w++)
     assertThat(struck.witness().intake(4).delayMs())
         .as("the slowdown was felt")
         .isGreaterThan(struck.witness().intake(2).delayMs());
@@ -52,7 +51,8 @@ class SlowReplicationTest {
     assertThat(third.delayMs()).isLessThan(1000L * DEADLINE_S);
     assertThat(third.missesInput()).isFalse();
     assertThat(third.shareSkipped()).isZero();
-    assertThat((double) struck.mostAppendedBytes()).isLessThan(1.2 * (double) calm.mostAppendedBytes());
+    assertThat((double) struck.mostAppendedBytes())
+        .isLessThan(1.2 * (double) calm.mostAppendedBytes());
   }
 
   private static SimulatedCluster cluster(int shards) {
