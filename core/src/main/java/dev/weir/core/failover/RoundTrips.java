@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * What a replicated write to a shard's broker takes, as its heartbeats show. One that was appended
  * behind partials has waited for those to be replicated. A result is written only after that, so
- * such a heartbeat can show that writes are quick, but not that they are slow. For one thread at a time.
+ * such a heartbeat can show that writes are quick, but not that they are slow. For one thread at a
+ * time.
  */
 public final class RoundTrips {
   private static final int KEPT = 3;

@@ -296,7 +296,8 @@ class HelpPlannerTest {
 
   private static ReaderStatus idle(String name, int partition) {
     var work = new ReaderStatus.Work(new ReaderLoad(1, 1000, 1, 0, 0), true, List.of(), List.of());
-    return new ReaderStatus(name, 1, Map.of(partition, FINISHED), work, new SaveDelay(0, 600, Set.of()));
+    return new ReaderStatus(
+        name, 1, Map.of(partition, FINISHED), work, new SaveDelay(0, 600, Set.of()));
   }
 
   private static ReaderStatus unsavedFor(long ms, String name, int partition) {

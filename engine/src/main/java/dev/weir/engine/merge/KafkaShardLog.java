@@ -136,12 +136,16 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** Kafka has acknowledged a heartbeat, so its producer knows the leader. For any thread. */
   void heartbeatWasSaved(long offset, long tookMs, List<PartitionInfo> leaders) {
     heartbeatsLeaders.set(leaders);
-    synchronized (roundTrips) {roundTrips.saved(offset, tookMs);}
+    synchronized (roundTrips) {
+      roundTrips.saved(offset, tookMs);
+    }
   }
 
   @Override
   public long roundTripMs() {
-    synchronized (roundTrips) {return roundTrips.leastMs();}
+    synchronized (roundTrips) {
+      return roundTrips.leastMs();
+    }
   }
 
   @Override

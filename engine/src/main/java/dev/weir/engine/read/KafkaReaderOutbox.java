@@ -92,8 +92,8 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     bytes += pending.bytes;
     savingSamplingRecord.add(pending);
     synchronized (timer) {
-timer.sent(output.samplingRecord().header().windowMs(), checkpoints, context.clock().nowMs());
-}
+      timer.sent(output.samplingRecord().header().windowMs(), checkpoints, context.clock().nowMs());
+    }
     int partition =
         Math.floorMod(output.samplingRecord().header().source(), context.manifest().shards());
     pending.unacknowledged.set(1);
@@ -175,8 +175,8 @@ timer.sent(output.samplingRecord().header().windowMs(), checkpoints, context.clo
       PendingOutput pending = savingPartials.remove();
       bytes -= pending.bytes;
       synchronized (timer) {
-timer.saved(context.clock().nowMs());
-}
+        timer.saved(context.clock().nowMs());
+      }
       onSaved.accept(pending.checkpoints);
       timeSave(pending.output.samplingRecord().header().windowMs());
       pending.then.forEach(Runnable::run);
@@ -246,7 +246,7 @@ timer.saved(context.clock().nowMs());
   @Override
   public SaveDelay delay(long nowMs) {
     synchronized (timer) {
-return timer.delay(nowMs);
-}
+      return timer.delay(nowMs);
+    }
   }
 }

@@ -310,7 +310,12 @@ final class SimulatedShardLog implements ShardLog {
       isSavingGaps = topic.isUp(cluster.nowMs());
       if (isSavingGaps) {
         node.controlProducer()
-            .send(topic.leader(), gaps.toBytes().length, (double) nowMs(), () -> topic.append(gaps), () -> isSavingGaps = false);
+            .send(
+                topic.leader(),
+                gaps.toBytes().length,
+                (double) nowMs(),
+                () -> topic.append(gaps),
+                () -> isSavingGaps = false);
       }
     }
   }
@@ -320,7 +325,12 @@ final class SimulatedShardLog implements ShardLog {
       isSavingHeartbeat = true;
       int bytes = heartbeat.toBytes().length;
       node.controlProducer()
-          .send(shard.leader(), bytes, (double) cluster.nowMs(), () -> shard.append(heartbeat), () -> isSavingHeartbeat = false);
+          .send(
+              shard.leader(),
+              bytes,
+              (double) cluster.nowMs(),
+              () -> shard.append(heartbeat),
+              () -> isSavingHeartbeat = false);
     }
   }
 
