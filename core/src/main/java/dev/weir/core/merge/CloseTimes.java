@@ -8,6 +8,9 @@ import dev.weir.core.job.DeadlineSchedule;
  * shard with quick closes waits a little longer. Any other could hardly be on time with input
  * missing, so it waits as for a late window, unless that was in vain for the last. See {@code
  * journal/decisions/the-slowest-reader.md}.
+ *
+ * <p>A shard with few groups and quick closes waits that little longer only for helpers, whose
+ * partials come late and may be slow to save.
  */
 final class CloseTimes {
 
@@ -20,14 +23,16 @@ final class CloseTimes {
   private long lastMs;
   private long earlierMs;
 
+  private boolean hasManyGroups;
   private boolean wasWhole;
 
   CloseTimes(DeadlineSchedule schedule) {
     this.schedule = schedule;
   }
 
-  void took(long closeMs) {
-    earlierMs = lastMs;
+  void took(long closeMs, boolean hadManyGroups) {
+    earlierMs = hadManyGroups == hasManyGroups ? lastMs : 0;
+    hasManyGroups = hadManyGroups;
     lastMs = Math.max(1, closeMs);
   }
 
@@ -36,7 +41,7 @@ final class CloseTimes {
     wasWhole = isWhole;
   }
 
-  /** Its windows have few groups, so the usual cutoff holds. */
+  /** A window with few groups was late, so nothing is known, and the usual cutoff holds. */
   void forget() {
     lastMs = earlierMs = 0;
   }
@@ -46,14 +51,14 @@ final class CloseTimes {
    *
    * @param isOldest whether all earlier windows are published, so that no outage is under way
    */
-  long graceMs(boolean isOldest) {
+  long graceMs(boolean isOldest, boolean awaitsHelpers) {
     long stepMs = schedule.deadlineMs() / 20;
     long lateMs = schedule.endMs(0) + schedule.deadlineMs() - DeadlineSchedule.LATE_MARGIN_MS;
     long spareMs =
         lateMs - stepMs - schedule.cutoffMs(0) - SLOWER_IF_MISSING * Math.max(lastMs, earlierMs);
-    if (lastMs == 0) {
+    if (lastMs == 0 || !(hasManyGroups || awaitsHelpers)) {
       return 0;
-    } else if (spareMs < 2 * stepMs && wasWhole && isOldest) {
+    } else if (hasManyGroups && spareMs < 2 * stepMs && wasWhole && isOldest) {
       return schedule.deadlineMs();
     }
     return Math.max(0, Math.min(2 * stepMs, spareMs));

@@ -78,6 +78,7 @@ final class DueWindows {
   private long unansweredWindowMs = -1;
 
   private long electingWindowMs = -1;
+  private long helpedWindowMs = -1;
 
   /** The last window that was not cut off, since its close is slow. See {@link CloseTimes}. */
   private long uncutWindowMs = -1;
@@ -106,16 +107,21 @@ final class DueWindows {
   void committed(long windowMs, boolean isLong, long nowMs) {
     long dueSinceMs = windows.get(windowMs).dueSinceMs;
     closes.wasWhole(windows.get(windowMs).isClosed(windows.partitions));
-    if (!isLong) {
+    if (dueSinceMs <= nowMs && !schedule.isLate(windowMs, dueSinceMs)) {
+      closes.took(nowMs - dueSinceMs, isLong);
+    } else if (!isLong) {
       closes.forget();
-    } else if (dueSinceMs <= nowMs && !schedule.isLate(windowMs, dueSinceMs)) {
-      closes.took(nowMs - dueSinceMs);
     }
+  }
+
+  /** Tells it that helpers are to read a window's end. */
+  void awaitHelpers(long windowMs) {
+    helpedWindowMs = windowMs;
   }
 
   /** See {@link CloseTimes#graceMs}. */
   long graceMs() {
-    return closes.graceMs(true);
+    return closes.graceMs(true, false);
   }
 
   /** Tells it that a partial of a late window has come. */
@@ -218,7 +224,7 @@ final class DueWindows {
   }
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
-    long graceMs = closes.graceMs(windowMs == windows.ledger.settledBeforeMs());
+    long graceMs = closes.graceMs(windowMs == windows.ledger.settledBeforeMs(), windowMs == helpedWindowMs);
     uncutWindowMs = !waitsForAll && graceMs >= schedule.deadlineMs() ? windowMs : uncutWindowMs;
     return !waitsForAll
         && nowMs >= schedule.cutoffMs(windowMs) + graceMs

@@ -174,6 +174,9 @@ public final class Merger {
    */
   public void expectRivals(List<Gap> contested, long nowMs) {
     long windowMs = schedule.liveWindow(nowMs);
+    if (contested.stream().anyMatch(gap -> gap.windowMs() == windowMs && gap.isTail())) {
+      due.awaitHelpers(windowMs);
+    }
     PendingWindow window = windows.byStart.get(windowMs);
     if (window == null || window.draft != null) {
       return;

@@ -49,7 +49,7 @@ final class TaskCursors {
 
   /** How much longer a save takes than the schedule allows, and than mergers will wait. */
   private long slowSaveMs() {
-    long allowedMs = new HelpSchedule(schedule).roundMs() + live.shedder().graceMs();
+    long allowedMs = 3 * new HelpSchedule(schedule).roundMs() + live.shedder().graceMs();
     return Math.max(0, live.saves.usualMs() - allowedMs);
   }
 

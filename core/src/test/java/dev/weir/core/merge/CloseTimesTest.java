@@ -11,7 +11,7 @@ class CloseTimesTest {
   private static CloseTimes after(long... closesMs) {
     CloseTimes times = new CloseTimes(new DeadlineSchedule(10_000, 2000));
     for (long closeMs : closesMs) {
-      times.took(closeMs);
+      times.took(closeMs, true);
       times.wasWhole(true);
     }
     return times;
@@ -19,22 +19,22 @@ class CloseTimesTest {
 
   @Test
   void aQuickCloseGivesReadersTheTimeThatItSaves() {
-    assertThat(after(50, 50).graceMs(true)).isEqualTo(200);
+    assertThat(after(50, 50).graceMs(true, false)).isEqualTo(200);
   }
 
   @Test
   void aResultThatCouldHardlyBeOnTimeWithInputMissingWaitsPastTheDeadline() {
-    assertThat(after(300, 300).graceMs(true)).isGreaterThan(700);
-    assertThat(after(500, 50).graceMs(true)).isGreaterThan(700);
+    assertThat(after(300, 300).graceMs(true, false)).isGreaterThan(700);
+    assertThat(after(500, 50).graceMs(true, false)).isGreaterThan(700);
   }
 
   @Test
   void laterWindowsOfAnOutageDoNotWait() {
     CloseTimes times = after(300, 300);
-    assertThat(times.graceMs(false)).isZero();
+    assertThat(times.graceMs(false, false)).isZero();
 
     times.wasWhole(false);
-    assertThat(times.graceMs(true)).isZero();
+    assertThat(times.graceMs(true, false)).isZero();
   }
 
   @Test
@@ -42,6 +42,17 @@ class CloseTimesTest {
     CloseTimes times = after(300, 300);
     times.forget();
 
-    assertThat(times.graceMs(true)).isZero();
+    assertThat(times.graceMs(true, false)).isZero();
+  }
+
+  @Test
+  void aShardWithFewGroupsWaitsLongerOnlyForHelpersAndOnlyIfItsClosesAreQuick() {
+    CloseTimes times = after(50, 50);
+    times.took(50, false);
+    assertThat(times.graceMs(true, false)).isZero();
+    assertThat(times.graceMs(true, true)).isEqualTo(200);
+
+    times.took(300, false);
+    assertThat(times.graceMs(true, true)).isZero();
   }
 }
