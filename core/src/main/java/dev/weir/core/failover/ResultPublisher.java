@@ -1,6 +1,7 @@
 package dev.weir.core.failover;
 
 import static dev.weir.core.failover.ReplicaState.COMMITTING;
+import static dev.weir.core.failover.ReplicaState.WRITING;
 
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
@@ -141,7 +142,7 @@ final class ResultPublisher {
   }
 
   void resigns(ReplicaState from) {
-    if (transaction != null && leadership.writingMs() > SLOW_FAILURE_MS) {
+    if (from == WRITING && transaction != null && leadership.writingMs() > SLOW_FAILURE_MS) {
       merger.couldNotWrite(transaction.draft());
     }
     unconfirmed = from == COMMITTING ? transaction : unconfirmed;

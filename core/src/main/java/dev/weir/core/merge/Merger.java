@@ -374,13 +374,13 @@ public final class Merger {
   }
 
   /**
-   * Tells it that writing a draft took long and then failed. Once may be a broker's fault. After
-   * that a large result is halved each time, or it might hold up the shard for ever.
+   * Tells it that writing a draft took long and then failed. Twice may be a passing delay, and
+   * each new attempt has longer. After that a large result is halved each time, or it might hold up the shard for ever.
    */
   public void couldNotWrite(Draft draft) {
     PendingWindow window = windows.byStart.get(draft.result().windowMs());
     int rows = draft.result().answers().stream().mapToInt(answer -> answer.rows().size()).sum();
-    if (window != null && ++window.slowFailures > 1 && rows > MOST_ROWS_NEVER_HALVED) {
+    if (window != null && ++window.slowFailures > 2 && rows > MOST_ROWS_NEVER_HALVED) {
       window.lessRoom = draft.sums().table().roomForHalf();
       window.draft = null;
     }

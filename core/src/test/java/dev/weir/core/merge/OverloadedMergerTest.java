@@ -4,6 +4,7 @@ import static dev.weir.core.Toy.WINDOW_MS;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.InputStatus;
@@ -111,6 +112,18 @@ class OverloadedMergerTest {
 
     writingMs = 100;
     assertThat(publish(2)).noneMatch(Published::isLate);
+  }
+
+  /** Its rows say whether it is late, and leave before the write's length is known. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-39, a result that turns late while it is written is written twice",
+      withExceptions = AssertionError.class)
+  void theFirstResultBehindASuddenDelayIsWrittenOnce() {
+    publish(2);
+    writingMs = 1600;
+
+    assertThat(publish(1)).extracting(Published::writes).containsExactly(1);
   }
 
   @Test

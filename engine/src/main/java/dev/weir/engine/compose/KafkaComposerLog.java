@@ -2,6 +2,7 @@ package dev.weir.engine.compose;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.engine.failover.WritePatience;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.engine.failover.WritePatience;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
@@ -73,6 +74,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final ClosingTurns turns;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
+  private final WritePatience patience = new WritePatience(this::nowMs);
   private final FencedWriter writer;
   private final ReceiptWriter receipts;
 
@@ -128,7 +130,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         WriterIds.ofMergers(
                 context.kafka(), admin, context.topics(), context.history().get().versions(), shard)
             .after(changersId);
-    writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS);
+    writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS.times(patience.factor()));
     var results = new TopicPartition(context.topics().results(), shard);
     receipts = new ReceiptWriter(context.kafka(), writer, results, this::nowMs);
   }
@@ -359,6 +361,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       throw new KafkaException("Kafka may have been restored from a backup");
     }
     render(result, decision);
+    return Reply.of(patience.timing(() -> sendRendered(decision, ledger)));
+  }
+
+  /** Gives the log's stamp on the last record. */
+  private long sendRendered(MergeDecision decision, PublicationLedger ledger) {
     List<byte[]> pane =
         rendered
             .pane()
@@ -390,7 +397,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (shard == 0 && context.compiled().job().composes()) {
       receipts.awaitEarlierTransactions(); // The composer writes here too.
     }
-    return Reply.of(stampMs);
+    return stampMs;
   }
 
   private boolean endsAResult(ProducerRecord<byte[], byte[]> record) {

@@ -59,11 +59,11 @@ class LargeResultsTest {
   }
 
   @Test
-  void aLargeResultThatCannotBeWrittenIsHalvedFromItsSecondFailureOnButNotToNothing() {
+  void aLargeResultThatCannotBeWrittenIsHalvedFromItsThirdFailureOnButNotToNothing() {
     Merger merger = merger(1, "name", 100_000, 24_000);
 
     List<Integer> rows =
-        IntStream.range(0, 5)
+        IntStream.range(0, 6)
             .mapToObj(
                 attempt -> {
                   Merger.Draft draft = merger.draft(WINDOW_MS);
@@ -72,9 +72,9 @@ class LargeResultsTest {
                 })
             .toList();
 
-    assertThat(rows).startsWith(24_000, 24_000);
-    assertThat(rows.get(2)).isBetween(6000, 12_000);
-    assertThat(rows.get(4)).isEqualTo(rows.get(3)).isBetween(3000, 10_000);
+    assertThat(rows).startsWith(24_000, 24_000, 24_000);
+    assertThat(rows.get(3)).isBetween(6000, 12_000);
+    assertThat(rows.get(5)).isEqualTo(rows.get(4)).isBetween(3000, 10_000);
     assertThat(merger.draft(WINDOW_MS).decision().room()).isLessThan(12_000);
   }
 

@@ -2,6 +2,7 @@ package dev.weir.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 
 /** Six readers are 60% busy, unless a test says otherwise. Time is virtual. */
@@ -52,6 +53,14 @@ class PeakFaultsTest {
   @Test
   void aZonesDeathLeavesNothingUnreadThoughPartialsAreSlowToSave() {
     assertThat(StudyRun.of("peak --save-ms 400 --faults zone --moments=250").exit()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: HELP-1, a rescue misses the cutoff if partials take 0.6 s to save",
+      withExceptions = AssertionError.class)
+  void norIfTheyAreSlowerStill() {
+    assertThat(StudyRun.of("peak --save-ms 600 --faults zone --moments=250").exit()).isZero();
   }
 
   private static String assertAllRead(String options) {

@@ -1,4 +1,4 @@
-package dev.weir.engine.compose;
+package dev.weir.engine.failover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

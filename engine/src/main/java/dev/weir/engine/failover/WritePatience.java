@@ -1,14 +1,14 @@
-package dev.weir.engine.compose;
+package dev.weir.engine.failover;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 
 /**
- * The factor on a composer's timeouts. A large window on a slow link would otherwise run out of
+ * The factor on a publisher's timeouts. A large window on a slow link would otherwise run out of
  * time at every attempt, so each slow failure doubles it.
  */
-final class WritePatience {
+public final class WritePatience {
 
   /** The shortest of a producer's timeouts. */
   private static final long SLOW_MS = 5000;
@@ -19,17 +19,17 @@ final class WritePatience {
   private final LongSupplier clock;
   private int factor = 1;
 
-  WritePatience(LongSupplier clock) {
+  public WritePatience(LongSupplier clock) {
     this.clock = clock;
   }
 
   /** For the next producer. */
-  int factor() {
+  public int factor() {
     return factor;
   }
 
   /** Runs a write, and learns from how long it took. */
-  <T> T timing(Supplier<T> write) {
+  public <T> T timing(Supplier<T> write) {
     long beganMs = clock.getAsLong();
     try {
       T outcome = write.get();
