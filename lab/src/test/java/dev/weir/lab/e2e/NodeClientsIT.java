@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeClientsIT {
-  private static final int MOST_CLIENTS = 25;
+  /** Each shard has five: for its partials, ledger, heartbeats, plans and results. */
+  private static final int MOST_CLIENTS = 17 + 4 * 5;
 
   @TempDir private Path folder;
   private final int port = FreePorts.free();
