@@ -6,6 +6,7 @@ import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobHistoryFollower;
 import dev.weir.engine.job.SavedJob;
 import dev.weir.engine.node.JobArrival;
+import dev.weir.engine.node.JobDeparture;
 import dev.weir.gateway.backup.RollupFile;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.gateway.store.ResultStore;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -33,7 +35,7 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
   private static final long PAUSE_MS = 500;
 
   /** What a save has written. */
-  public record Saved(SavedJob job, List<WholeRollups.Tally> tallies) {}
+  public record Saved(SavedJob job, List<WholeRollups.Tally> tallies, List<String> warnings) {}
 
   /** It writes nothing to Kafka, and needs no node. */
   public Saved save(JobHistory known, StoreRoom room) throws IOException {
@@ -56,9 +58,10 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
       if (now.at(whole.untilMs() - 1).shards() > store.shards()) {
         throw new SetupException("The job has just gained shards. Run this again.");
       }
-      SavedJob job = JobArrival.withLastCuts(kafka, SavedJob.read(kafka, now, whole.untilMs()));
+      SavedJob job = JobDeparture.read(kafka, now, whole.untilMs());
+      List<String> warnings = JobDeparture.warnings(kafka, now, job);
       folder.finish(new TotalsFolder.Contents(job, periods), file);
-      return new Saved(job, whole.tallies());
+      return new Saved(job, whole.tallies(), warnings);
     }
   }
 
@@ -93,8 +96,13 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
     }
   }
 
-  /** Says whether it loaded the copy, and false if an earlier load has. */
-  public boolean load(TotalsFolder.Contents contents) throws IOException {
+  /**
+   * Says whether it loaded the copy, and false if an earlier load has.
+   *
+   * @param onWarning hears what the loaded job cannot know
+   */
+  public boolean load(TotalsFolder.Contents contents, Consumer<String> onWarning)
+      throws IOException {
     var topics = new TopicNames(contents.job().namespace());
     try (RollupFile file = folder.rollups();
         Admin admin = ProvenAdmin.of(kafka)) {
@@ -106,7 +114,8 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
                     rollups.index(with(period, part -> file.copyTo(rollups, part)));
                   }
                 }
-              });
+              },
+              onWarning);
     }
   }
 }
