@@ -224,7 +224,8 @@ final class DueWindows {
   }
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
-    long graceMs = closes.graceMs(windowMs == windows.ledger.settledBeforeMs(), windowMs == helpedWindowMs);
+    long graceMs =
+        closes.graceMs(windowMs == windows.ledger.settledBeforeMs(), windowMs == helpedWindowMs);
     uncutWindowMs = !waitsForAll && graceMs >= schedule.deadlineMs() ? windowMs : uncutWindowMs;
     return !waitsForAll
         && nowMs >= schedule.cutoffMs(windowMs) + graceMs

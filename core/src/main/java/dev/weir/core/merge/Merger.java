@@ -374,8 +374,9 @@ public final class Merger {
   }
 
   /**
-   * Tells it that writing a draft took long and then failed. Twice may be a passing delay, and
-   * each new attempt has longer. After that a large result is halved each time, or it might hold up the shard for ever.
+   * Tells it that writing a draft took long and then failed. Twice may be a passing delay, and each
+   * new attempt has longer. After that a large result is halved each time, or it might hold up the
+   * shard for ever.
    */
   public void couldNotWrite(Draft draft) {
     PendingWindow window = windows.byStart.get(draft.result().windowMs());

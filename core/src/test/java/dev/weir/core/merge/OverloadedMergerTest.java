@@ -4,7 +4,6 @@ import static dev.weir.core.Toy.WINDOW_MS;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.InputStatus;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader gets a partial of many groups each second. Its clock moves by what each step costs. */
 class OverloadedMergerTest {

@@ -2,7 +2,6 @@ package dev.weir.engine.compose;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.engine.failover.WritePatience;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
@@ -18,6 +17,7 @@ import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.Ledger;
 import dev.weir.engine.failover.Ledger.CopyFinder;
 import dev.weir.engine.failover.TransactionalId;
+import dev.weir.engine.failover.WritePatience;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;

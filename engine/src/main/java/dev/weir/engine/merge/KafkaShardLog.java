@@ -1,6 +1,5 @@
 package dev.weir.engine.merge;
 
-import dev.weir.engine.failover.WritePatience;
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
@@ -22,6 +21,7 @@ import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultPart;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.TransactionalId;
+import dev.weir.engine.failover.WritePatience;
 import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.JobHistory;
@@ -130,7 +130,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         WriterIds.ofMergers(
                 context.kafka(), admin, context.topics(), context.history().get().versions(), shard)
             .after(changersId);
-    writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS.times(patience.factor()));
+    writer =
+        new FencedWriter(
+            context.kafka(), id, () -> WriterTimeouts.OF_RESULTS.times(patience.factor()));
     var results = new TopicPartition(context.topics().results(), shard);
     receipts = new ReceiptWriter(context.kafka(), writer, results, this::nowMs);
   }

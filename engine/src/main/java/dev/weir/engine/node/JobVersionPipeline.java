@@ -20,7 +20,7 @@ import dev.weir.engine.recount.LivePipelineState;
 import dev.weir.engine.warm.JitWarmUp;
 import dev.weir.engine.warm.VectorWarmUp;
 import dev.weir.kafka.ProducerKind;
-import dev.weir.kafka.connect.SlowRequestHooks;
+import dev.weir.kafka.connect.StockClients;
 import dev.weir.kafka.produce.Producers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -58,7 +58,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);
     var restores = new RestoreWatcher(context);
-    SlowRequestHooks.admitConnections(bulk, restores::mayReconnect);
+    StockClients.admitConnections(bulk, restores::mayReconnect);
     closers.push(context.start("restores", restores)::abandon);
     replicas = new MergerReplicas(context, restores);
     var proofs = new ProofSharing(context, () -> replicas.shards().contains(0), offer.merges());

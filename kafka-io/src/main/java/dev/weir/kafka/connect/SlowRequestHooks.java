@@ -9,14 +9,12 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.requests.ProduceRequest;
 
@@ -57,15 +55,6 @@ public final class SlowRequestHooks {
     int timeoutMs = (Integer) partOf(network, "defaultRequestTimeoutMs");
     ((PatientSelector) partOf(network, "selector"))
         .judgeBy(new SlowRequests(new UnansweredRequests(network), check, timeoutMs));
-  }
-
-  /** Has a producer send nothing on a new connection, not even a retry, until a condition holds. */
-  public static void admitConnections(Producer<?, ?> producer, BooleanSupplier condition) {
-    try {
-      ((PatientSelector) partOf(producer, "sender", "client", "selector")).admitWhen(condition);
-    } catch (ReflectiveOperationException e) {
-      throw wrongVersion(e);
-    }
   }
 
   /** A producer tells brokers to time a write out when it would itself. This gives them longer. */

@@ -1,5 +1,9 @@
 package dev.weir.kafka.connect;
 
+import static dev.weir.kafka.connect.PrivateFields.field;
+import static dev.weir.kafka.connect.PrivateFields.partOf;
+import static dev.weir.kafka.connect.PrivateFields.wrongVersion;
+
 import dev.weir.kafka.commit.CommittedFetches;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -220,19 +224,6 @@ public final class StockClients {
     }
   }
 
-  private static Object partOf(Object client, String... path) throws ReflectiveOperationException {
-    Object part = client;
-    for (String name : path) {
-      part = field(part.getClass(), name).get(part);
-    }
-    return part;
-  }
-
-  private static LinkageError wrongVersion(ReflectiveOperationException cause) {
-    return new LinkageError(
-        "This is not the version of kafka-clients that Weir was built for", cause);
-  }
-
   private static <T> T install(T client, SpareConnections spares, String... path) {
     try {
       NetworkClient network = (NetworkClient) partOf(client, path);
@@ -250,13 +241,5 @@ public final class StockClients {
     } catch (ReflectiveOperationException e) {
       throw wrongVersion(e);
     }
-  }
-
-  private static Field field(Class<?> type, String name) throws NoSuchFieldException {
-    Field field =
-        (KafkaProducer.class.isAssignableFrom(type) ? KafkaProducer.class : type)
-            .getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }

@@ -2,8 +2,8 @@ package dev.weir.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six readers are 60% busy, unless a test says otherwise. Time is virtual. */
 class PeakFaultsTest {
