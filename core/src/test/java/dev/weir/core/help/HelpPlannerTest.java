@@ -273,11 +273,16 @@ class HelpPlannerTest {
 
   @Test
   void whileMostReadersAreSlowToSaveNobodyIsRescuedAndNobodyMayLend() {
-    rounds(-2100, -1900, busy("quiet", 0, List.of()), busy("a", 1, List.of()));
+    rounds(-4000, -3000, busy("quiet", 0, List.of()), busy("a", 1, List.of()));
     assertThat(last().hasRoom()).isTrue();
 
-    rounds(
-        -1900, 1300, unsavedFor(1500, "a", 1), unsavedFor(1200, "b", 2), unsavedFor(1100, "c", 3));
+    for (long ms = -3000; ms < 1300; ms += 100) {
+      long ageMs = ms + 3000;
+      rounds(ms, ms + 100, unsavedFor(ageMs, "a", 1), unsavedFor(ageMs, "b", 2));
+      if (ms < -1500) {
+        rounds(ms, ms + 100, unsavedFor(ageMs, "quiet", 0));
+      }
+    }
 
     assertThat(plans).allMatch(each -> each.orders().isEmpty());
     assertThat(last().hasRoom()).isFalse();
