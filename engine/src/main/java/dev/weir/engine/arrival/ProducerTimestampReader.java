@@ -45,6 +45,14 @@ public final class ProducerTimestampReader implements AutoCloseable {
         .min();
   }
 
+  /** What most of a partition's oldest records are stamped, in the one where that is earliest. */
+  public OptionalLong typicalOldestMs() {
+    return oldest().stream()
+        .filter(first -> !first.isEmpty())
+        .mapToLong(BoundaryOffsetSearch::typicalMs)
+        .min();
+  }
+
   /** The earliest timestamp of the oldest records, for a topic whose stamps can be believed. */
   public OptionalLong firstMs() {
     return oldest().stream().flatMap(List::stream).mapToLong(Stamp::timestampMs).min();

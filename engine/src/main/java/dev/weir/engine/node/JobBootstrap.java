@@ -20,6 +20,7 @@ import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -51,12 +52,6 @@ final class JobBootstrap {
   private static final String A_BROKER = "a Kafka broker to answer";
   private static final String THE_TOPICS = "Kafka to serve the job's topics";
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
-
-  /**
-   * The number of groups is not known when a job is created, so the number of shards follows the
-   * number of partitions. One shard closes a thousand groups from 32 readers in about a tenth of a
-   * second. Each further shard costs every reader a record and every window a transaction.
-   */
 
   /** A producer's timestamp that is older than this does not say where a job begins. */
   private static final Duration OLDEST_BELIEVED = Duration.ofDays(31);
@@ -418,6 +413,9 @@ final class JobBootstrap {
     if (asked.isEmpty() && !waitedForInput) {
       return launchedMs;
     }
+    if (asked.isPresent()) {
+      requireRecentBeginning(nowMs);
+    }
     long sinceMs = asked.isPresent() ? 0 : job.windowOf(launchedMs);
     long firstMs = Math.min(nowMs, firstEventMs(sinceMs, nowMs).orElse(nowMs));
     long latenessMs =
@@ -425,6 +423,23 @@ final class JobBootstrap {
             .mapToLong(query -> ResultSchedule.of(job, query).latenessMs())
             .reduce(0, Math::max);
     return Math.max(Math.min(sinceMs, firstMs), firstMs - latenessMs);
+  }
+
+  /** Otherwise all that is older than the job's first window would be counted in that window. */
+  private void requireRecentBeginning(long nowMs) {
+    if (inputs.stream().noneMatch(InputTopicFacts::byArrival)) {
+      return;
+    }
+    try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, numbering())) {
+      long oldestMs = persist(probe::typicalOldestMs).orElse(nowMs);
+      if (oldestMs < nowMs - OLDEST_BELIEVED.toMillis()) {
+        throw new SetupException(
+            ("The input's oldest records are stamped %s, which is over %d days ago, and may be a"
+                    + " producer's mistake. Give --start a time in place of `earliest`: that one, or"
+                    + " a later one to leave the older records out.")
+                .formatted(Instant.ofEpochMilli(oldestMs), OLDEST_BELIEVED.toDays()));
+      }
+    }
   }
 
   private OptionalLong firstEventMs(long sinceMs, long nowMs) {

@@ -11,6 +11,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicPolicyProbe;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.produce.BatchLimits;
 import dev.weir.query.table.FollowedTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -383,8 +384,7 @@ final class JobTopicMaintainer {
     var all =
         Stream.of(topics).map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name)).toList();
     return await(admin.describeConfigs(all).all()).values().stream()
-        .flatMap(config -> valueOf(config, TopicSpec.MAX_BATCH).stream())
-        .mapToInt(Integer::parseInt)
+        .mapToInt(BatchLimits::largestIn)
         .reduce(TopicNames.LARGEST_RECORD_BYTES, Math::min);
   }
 

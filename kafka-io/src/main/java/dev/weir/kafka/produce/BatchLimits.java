@@ -5,11 +5,15 @@ import dev.weir.kafka.TopicSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 
 /** The largest batch that each topic accepts, which an operator may change. For any thread. */
 public final class BatchLimits {
@@ -35,12 +39,19 @@ public final class BatchLimits {
           .describeConfigs(List.of(resource))
           .values()
           .get(resource)
-          .thenApply(config -> known.put(topic, bytes(config.get(TopicSpec.MAX_BATCH))));
+          .thenApply(config -> known.put(topic, largestIn(config)));
     }
     return known.getOrDefault(topic, ReadyBatchWriter.USUAL_BATCH_BYTES);
   }
 
-  private static int bytes(ConfigEntry limit) {
-    return Math.min(TopicNames.LARGEST_RECORD_BYTES, Integer.parseInt(limit.value()));
+  /** By a topic's settings. A batch must also fit in one segment of the log. */
+  public static int largestIn(Config settings) {
+    return Stream.of(TopicSpec.MAX_BATCH, TopicConfig.SEGMENT_BYTES_CONFIG)
+        .map(settings::get)
+        .filter(Objects::nonNull)
+        .map(ConfigEntry::value)
+        .filter(Objects::nonNull)
+        .mapToInt(Integer::parseInt)
+        .reduce(TopicNames.LARGEST_RECORD_BYTES, Math::min);
   }
 }
