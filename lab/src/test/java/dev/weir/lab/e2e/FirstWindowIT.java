@@ -7,6 +7,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -97,7 +98,8 @@ class FirstWindowIT {
           .get();
       long oldMs = System.currentTimeMillis() - Duration.ofDays(40).toMillis();
       for (int i = 0; i < 10; i++) {
-        producer.send(new ProducerRecord<>(site.input(), 0, oldMs, null, "{\"price\":1}")).get();
+        long stampMs = i < 2 ? oldMs : System.currentTimeMillis();
+        producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, "{\"price\":1}")).get();
       }
 
       site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
@@ -106,9 +108,33 @@ class FirstWindowIT {
       // After a slow start, the oldest window comes last.
       site.awaitWindows(
           windows ->
-              windows.stream().anyMatch(its -> its.query().equals("plain") && its.events() > 0));
+              windows.stream()
+                      .filter(its -> its.query().equals("plain"))
+                      .mapToLong(its -> its.events())
+                      .sum()
+                  >= 10);
 
       assertThat(Impressions.total(site.results(site.topics().results()), "sales")).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void aHistoryThatIsTooOldToBelieveIsRefusedAndNotPutInOneWindow() throws Exception {
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      var forEver = Map.of("message.timestamp.type", "CreateTime", "retention.ms", "-1");
+      admin
+          .createTopics(List.of(new NewTopic(site.input(), 2, (short) 1).configs(forEver)))
+          .all()
+          .get();
+      long nowMs = System.currentTimeMillis();
+      long oldMs = nowMs - Duration.ofDays(40).toMillis();
+      producer.send(new ProducerRecord<>(site.input(), 0, nowMs, null, "{}")).get();
+      producer.send(new ProducerRecord<>(site.input(), 1, oldMs, null, "{}")).get();
+
+      MistakesIT.assertExplained(
+          site.startNode("--start", "earliest"), "stamped " + Instant.ofEpochMilli(oldMs));
     }
   }
 }
