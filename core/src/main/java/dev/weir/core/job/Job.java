@@ -278,7 +278,7 @@ public record Job(
             like.target(),
             like.confidence(),
             like.deadlineMs())
-        .deferred(like.unique());
+        .deferred(Optional.empty());
   }
 
   /** The job with some of its queries and nothing else to answer, on one shard. */
@@ -445,11 +445,6 @@ public record Job(
     }
     Field field = fields.get(sum.field());
     return mostItems() * Math.max(1, Math.max((double) field.max(), -(double) field.min()));
-  }
-
-  /** How many records at least give an aggregate so many whole units. NaN stands for null. */
-  public long fewestEvents(Aggregate aggregate, double units) {
-    return aggregate.isSum() ? (long) (Math.abs(units) / mostPerEvent(aggregate)) : 0;
   }
 
   /** Whether a query selects every event of the sources that it reads. */

@@ -18,6 +18,7 @@ public final class RegistryDecoder implements Decoder {
 
   private final SchemaCache schemas;
   private final Decoder values;
+  private final Encoding encoding;
   private final ItemSplitter splitter;
 
   /** Null if no verdicts are held. */
@@ -31,6 +32,7 @@ public final class RegistryDecoder implements Decoder {
 
   public RegistryDecoder(Encoding encoding, Decoder values) {
     schemas = SchemaCache.of(encoding);
+    this.encoding = encoding;
     this.values = values;
     splitter = values.splitter() == null ? null : new OfKnownSchemas(values.splitter());
   }
@@ -130,7 +132,9 @@ public final class RegistryDecoder implements Decoder {
       refused =
           readableLength(buffer, start, length) == length
               ? null
-              : new Refused(schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length)));
+              : new Refused(
+                  schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length)),
+                  encoding.each().orElseThrow().maxItems());
       return refused == null ? items.split(buffer, start, length) : 1;
     }
 
