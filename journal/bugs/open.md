@@ -10,7 +10,8 @@
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
 | START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
-| HELP-1 | A rescue misses the cutoff if partials take 0.3 s or more to save | `PeakFaultsTest` |
+| HELP-1 | [A rescue misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s or more to save | `PeakFaultsTest` |
+| J-39 | A result that turns late while it is written [is written twice](time/written-twice.md) | `OverloadedMergerTest` |
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
 | QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
