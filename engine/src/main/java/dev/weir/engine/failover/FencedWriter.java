@@ -6,6 +6,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.probe.TopicLeadersProbe;
+import dev.weir.kafka.produce.Producers;
 import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.time.Duration;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class FencedWriter implements AutoCloseable {
 
   /** Asks Kafka nothing yet. Each new producer takes the {@code timeouts} as they then are. */
   public FencedWriter(KafkaSettings kafka, TransactionalId id, Supplier<WriterTimeouts> timeouts) {
-    this(kafka, id, timeouts, id.newClaimFailures(), KafkaSettings::producer);
+    this(kafka, id, timeouts, id.newClaimFailures(), Producers::transactional);
   }
 
   FencedWriter(

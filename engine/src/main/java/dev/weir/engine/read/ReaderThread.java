@@ -13,6 +13,7 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.engine.InputConnection;
@@ -67,6 +68,7 @@ final class ReaderThread implements WorkerThread.Task {
       BiConsumer<List<HelpTask>, List<HelpTask.Progress>> onHelpSaved,
       Runnable onBusy,
       long outboxBytes,
+      ProducerRoom producerRoom,
       BooleanSupplier mayRecordLoss) {}
 
   private final Shared shared;
@@ -97,7 +99,12 @@ final class ReaderThread implements WorkerThread.Task {
     input = context.source().connect();
     outbox =
         new KafkaReaderOutbox(
-            context, shared.onSaved(), input::wakeUp, shared.outboxBytes(), shared.mayRecordLoss());
+            context,
+            shared.producerRoom(),
+            shared.onSaved(),
+            input::wakeUp,
+            shared.outboxBytes(),
+            shared.mayRecordLoss());
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(
@@ -161,6 +168,10 @@ final class ReaderThread implements WorkerThread.Task {
 
   ReaderLoad workload() {
     return workload;
+  }
+
+  SaveDelay saveDelay(long nowMs) {
+    return outbox.delay(nowMs);
   }
 
   private void order(Runnable work) {
