@@ -10,7 +10,7 @@ A reading of the code found the same in a composed window that spans a change: i
 **Fix.** `RecordLimits` is what one record can be worth to a query. A total takes the loosest of the versions that its range draws on, and a composed window those of its panes.
 A raised limit no longer widens earlier totals either. The limits are now those of the query's own sources.
 
-`events_late_error` counted a missing record as one event. It now counts `max_items`, as a lead from the same test suggested.
+`events_late_error` counted a missing record as one event. It now counts `max_items`, as a lead from the same test suggested. So did `unlisted_events` beside an uncertain cut.
 
 **Cost.** A total across versions works their limits out once, and keeps them.
 

@@ -84,8 +84,33 @@ public final class Validity {
         }
       }
     }
-    return new Rule(
-        needed, !query.isInEventTime() && !isPlacedByFollowedRow(query), sources, shortKeys);
+    boolean keyCounts =
+        !query.isInEventTime()
+            && !isPlacedByFollowedRow(query)
+            && !keyMakesEmptyRow(query.stated());
+    return new Rule(needed, keyCounts, sources, shortKeys);
+  }
+
+  /** Whether a key alone would add to no column, and make a group that no event can have. */
+  private boolean keyMakesEmptyRow(Query query) {
+    return job.keyGivesStratum()
+        && query.groupBy().stream()
+            .filter(field -> field < job.members().size() && !job.strata().contains(field))
+            .anyMatch(field -> !job.fields().get(field).optional())
+        && query.measures().stream()
+            .flatMap(Measure::aggregates)
+            .filter(each -> each.field() == Aggregate.COUNT || job.strata().contains(each.field()))
+            .noneMatch(each -> keyMayPass(each.filter()));
+  }
+
+  private boolean keyMayPass(Condition condition) {
+    if (condition instanceof Condition.All all) {
+      return all.parts().stream().allMatch(this::keyMayPass);
+    } else if (condition instanceof Condition.Any any) {
+      return any.parts().stream().anyMatch(this::keyMayPass);
+    }
+    return job.strata().contains(((Condition.Leaf) condition).field())
+        || (condition instanceof Condition.Present test && test.negated());
   }
 
   /**

@@ -65,7 +65,8 @@ final class UncertainCutAnswer {
       }
     }
     most.computeIfPresent(
-        Result.Unlisted.EVENTS, (name, was) -> was.plus(allowance.edges().mayLack()));
+        Result.Unlisted.EVENTS,
+        (name, was) -> was.plus(allowance.edges().mayLack() * allowance.limits().mostItems()));
     boolean onTarget =
         answer.rows().stream().noneMatch(row -> widen(row).reasons().contains(Reason.ACCURACY));
     return new SignedSumAnswer(

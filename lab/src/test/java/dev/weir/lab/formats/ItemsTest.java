@@ -722,4 +722,34 @@ class ItemsTest {
 
     assertThat(reasons).hasSize(2).allMatch(reason -> reason.contains("share over 512 MiB"));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SUM(v) AS v, COUNT(*) FILTER (WHERE v > 0) AS n; false; 1",
+        "SUM(v) AS v, COUNT(*) FILTER (WHERE v > 0) AS n; true; 2",
+        "SUM(v) AS v, COUNT(*) AS n; false; 2"
+      })
+  void aKeyAloneMakesNoEmptyRowOfAGroupThatCannotExist(
+      String columns, boolean isOptional, int rows) {
+    String fields =
+        "{cid: {type: text}, r: {type: text, optional: %s}, v: {type: integer, min: 0}}";
+    Job job =
+        job(
+            "key: cid\nfields: " + fields.formatted(isOptional),
+            "cid, r, " + columns + " | cid, r");
+    byte[] junk = "junk".getBytes(UTF_8);
+    List<byte[]> values = List.of("{\"cid\":\"k\",\"r\":\"eu\",\"v\":1}".getBytes(UTF_8), junk);
+    var bill = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
+    bill.add(0, batch(0, values, "k"));
+
+    Result result = resultOf(job, values, "k");
+
+    assertThat(result.answers().get(0).rows()).hasSize(rows);
+    assertThat(result.invalidIn(job.queries().get(0)).seen()).isOne();
+    assertThat(bill.rows()).hasSize(rows);
+    assertThat(new EventParser(job).parseAll("k".getBytes(UTF_8), junk).get(0).fields().isEmpty())
+        .isEqualTo(rows == 1);
+  }
 }

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.Condition;
 import dev.weir.core.job.Each;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.EventTimeSlotFormula;
@@ -15,6 +17,7 @@ import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobSource;
 import dev.weir.core.job.JobTrait;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SourceJobs;
 import dev.weir.core.job.Unique;
@@ -321,9 +324,39 @@ public final class EventParser {
             || lacksRow
             || !job.keyGivesStratum()
             || lacksTime
+            || hasNoUseForAKey(query.stated())
             || keyFields.stream().anyMatch(f -> fromKey[f] == null && query.groupBy().contains(f))
         ? ParsedEvent.NOTHING
         : new ParsedEvent(Arrays.asList(fromKey), false);
+  }
+
+  /**
+   * A query that groups by a required field outside the key, and has no column that a key feeds.
+   */
+  private boolean hasNoUseForAKey(Query query) {
+    boolean needsMore = false;
+    for (int field : query.groupBy()) {
+      Field group = job.fields().get(field);
+      needsMore |= group.computation().isEmpty() && !group.optional() && !keyFields.contains(field);
+    }
+    return needsMore
+        && query.measures().stream()
+            .flatMap(Measure::aggregates)
+            .allMatch(
+                each ->
+                    (each.field() != Aggregate.COUNT && !keyFields.contains(each.field()))
+                        || failsOnNulls(each.filter()));
+  }
+
+  /** Whether a condition fails whatever the key, if every other field is null. */
+  private boolean failsOnNulls(Condition condition) {
+    if (condition instanceof Condition.Leaf leaf) {
+      return !keyFields.contains(leaf.field())
+          && !(leaf instanceof Condition.Present test && test.negated());
+    }
+    return condition instanceof Condition.All all
+        ? all.parts().stream().anyMatch(this::failsOnNulls)
+        : ((Condition.Any) condition).parts().stream().allMatch(this::failsOnNulls);
   }
 
   private ParsedEvent byQuery(Function<Query, ParsedEvent> meaning) {
