@@ -8,11 +8,12 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.TopicLeadersProbe;
+import dev.weir.kafka.produce.Producers;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -61,26 +62,7 @@ final class CutsTopic implements WorkerThread.Task {
         () -> new PastCuts(() -> reader(setup, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
     past = readings.get();
     backlog = new BacklogCuts(readings, this::accepted, backlogReader);
-    // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.
-    producer =
-        kafka.producer(
-            Map.of(
-                "acks",
-                "all",
-                "enable.idempotence",
-                false,
-                "max.in.flight.requests.per.connection",
-                1,
-                "delivery.timeout.ms",
-                Integer.MAX_VALUE,
-                "max.block.ms",
-                Integer.MAX_VALUE,
-                "metadata.max.idle.ms",
-                Integer.MAX_VALUE,
-                "compression.type",
-                "lz4",
-                "linger.ms",
-                0));
+    producer = Producers.open(kafka, ProducerKind.IN_ORDER.compressed("lz4"));
   }
 
   private CutsTopicReader reader(InputSourceContext setup, int cutsAtATime) {

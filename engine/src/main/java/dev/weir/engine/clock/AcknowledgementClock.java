@@ -7,10 +7,11 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.produce.Producers;
 import java.time.Duration;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -69,15 +70,7 @@ public final class AcknowledgementClock implements LogClock {
   public AcknowledgementClock(KafkaSettings kafka, Admin admin, TopicNames topics) {
     topic = topics.status();
     votes = () -> new ClockVote(kafka, admin, topics);
-    producer =
-        kafka.producer(
-            Map.of(
-                "acks", "1",
-                "enable.idempotence", false,
-                "linger.ms", 0,
-                "max.block.ms", 2000,
-                "request.timeout.ms", 1500,
-                "delivery.timeout.ms", 2000));
+    producer = Producers.open(kafka, ProducerKind.UNREPLICATED);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.read.ReaderLoad;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.engine.HeapShare;
@@ -97,6 +98,7 @@ public final class ReaderThreads implements AutoCloseable {
             this::helpSaved,
             () -> onNews.run(),
             outboxBytes,
+            new ProducerRoom(),
             mayRecordLoss);
   }
 
@@ -159,13 +161,26 @@ public final class ReaderThreads implements AutoCloseable {
     ReaderStatus.Work work =
         held.report(ReaderLoad.total(workloads()), shared.plans().get().settledBeforeMs(), nowMs);
     divideHelp();
-    var all = new ReaderStatus(context.node(), rescueCpus(), saved(), work, "");
+    SaveDelay saves =
+        readerThreads.stream()
+            .map(each -> each.saveDelay(nowMs))
+            .reduce(SaveDelay.NONE, SaveDelay::plus);
+    var all = new ReaderStatus(context.node(), rescueCpus(), saved(), work, saves);
     return stalls.withoutStalled(all, marks, nowMs);
   }
 
   /** See {@link HeldTasks#reportsEveryRound}. A node is busy if one of its threads is. */
   public synchronized boolean reportsEveryRound() {
     return workloads().stream().anyMatch(held::reportsEveryRound);
+  }
+
+  /** Whether any of its threads decodes only a sample, or is so busy that it soon may. */
+  public synchronized boolean maySampleSoon() {
+    return readerThreads.stream()
+        .anyMatch(
+            each ->
+                each.stats().gainsBySampling()
+                    && (!each.stats().decodesAll() || each.workload().isBusy()));
   }
 
   /** See {@link HeldTasks#hasNews}. */
