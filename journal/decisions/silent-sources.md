@@ -27,7 +27,6 @@ Weir cannot tell that from a broken mirror. To let a silence lapse would bring t
 
 **What is left.** A new gateway cannot apply the default once the source's last records, or its cuts, have expired, or while its search fails. It served unflagged at first,
 so a restart ended a long silence. It now calls the source silent from its own start. The price is a false alarm for a rare source that has been idle for its whole retention.
-If retention has taken only some of the six windows, it still takes the source for a rare one. After a single stray event the default needs six steady windows again.
-A transaction's marker counts as an event.
+Stray events, partial retention and records without events all hid a silence at first. [The fix](../bugs/gateway/silence-by-offsets.md) reads the log.
 
 **Tests.** `SilenceJudgeTest`, and `SilentSourceIT` with both kinds of stamp and a gateway that starts late.

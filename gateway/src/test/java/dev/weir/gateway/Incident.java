@@ -154,6 +154,7 @@ enum Incident {
             0,
             0.2,
             this == OPEN_TRANSACTION ? List.of(3) : List.of(),
+            0,
             this == TOPIC_MISCONFIGURED ? "Fix it with: kafka-configs.sh" : ""));
   }
 }

@@ -48,6 +48,7 @@ final class InputTopicProbe {
     long readable = -1;
     double growth;
     int heldRounds;
+    long heldSinceMs;
   }
 
   private final KafkaSettings kafka;
@@ -181,6 +182,11 @@ final class InputTopicProbe {
   private void sawReadable(int partition, long end) {
     Ends known = ends.getOrDefault(partition, new Ends());
     known.heldRounds = end == known.readable && end < known.written ? known.heldRounds + 1 : 0;
+    if (end >= known.written) {
+      known.heldSinceMs = 0;
+    } else if (end != known.readable || known.heldSinceMs == 0) {
+      known.heldSinceMs = clock.getAsLong();
+    }
     known.readable = end;
   }
 
@@ -194,6 +200,11 @@ final class InputTopicProbe {
         busiest,
         growth < 1 ? 0 : ends.get(busiest).growth / growth,
         ends.keySet().stream().filter(p -> ends.get(p).heldRounds >= HELD_BACK_ROUNDS).toList(),
+        ends.values().stream()
+            .mapToLong(each -> each.heldSinceMs)
+            .filter(ms -> ms != 0)
+            .min()
+            .orElse(0),
         fault == null ? "" : fault);
   }
 }

@@ -51,6 +51,7 @@ public record KafkaHealthReport(
    * @param lastEventMs when it last grew; 0 if that is not known yet, and -1 if it is empty
    * @param busiestPartition the one that grew the most lately, and its share of all the growth
    * @param heldBack the partitions that an open transaction has kept unreadable for some seconds
+   * @param heldSinceMs when the oldest transaction that is open was first seen; 0 if none is
    * @param fault what is wrong with the topic and the command that mends it, or empty
    */
   public record Input(
@@ -59,9 +60,10 @@ public record KafkaHealthReport(
       int busiestPartition,
       double busiestShare,
       List<Integer> heldBack,
+      long heldSinceMs,
       String fault) {
 
-    public static final Input UNKNOWN = new Input(0, 0, 0, 0, List.of(), "");
+    public static final Input UNKNOWN = new Input(0, 0, 0, 0, List.of(), 0, "");
   }
 
   public List<Broker> down() {

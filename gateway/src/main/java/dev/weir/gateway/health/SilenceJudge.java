@@ -4,64 +4,86 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowArithmetic;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.Consumer;
 
 /**
- * Judges whether one source is silent: after its {@code max_silence} or, if it has none, after
- * three windows without events that follow six with some.
+ * Judges whether one source is silent: after its {@code max_silence} or, if it has none and is
+ * {@linkplain Steadiness steady}, after three windows without events.
  *
- * <p>A probe's word is enough to call it live. Only a search of the log calls it silent, since a
- * probe knows nothing from before its start, and may itself be stuck. A new judge that cannot learn
- * the source's past calls it silent too, as of now, since an earlier judge may have. For one
- * thread.
+ * <p>It goes by the committed events that it finds in the log. A probe sees only offsets grow, so
+ * that merely says when to look, and dates what is found. A new judge that cannot learn the
+ * source's past calls it silent, as of now, since an earlier judge may have. For one thread.
  */
 final class SilenceJudge {
+
   private static final int SILENT_WINDOWS = 3;
-  private static final int STEADY_WINDOWS = 6;
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** Reads the source's offsets while it answers a question about them. It may throw. */
+  /** Among records without events, the last event is dated no better than the looks are apart. */
+  private static final int LOOKS_IN_A_LIMIT = 4;
+
+  private static final long LONGEST_REST_MS = 5000;
+
+  /** Reads the source while it is being looked at. It may throw. */
   interface Log {
-    OptionalLong ask(Function<SourceActivity, OptionalLong> question);
+    void look(Consumer<SourceActivity> viewer);
+  }
+
+  /** The last event came between these times. */
+  private record Between(long fromMs, long toMs) {
+
+    /** The probe's time may be a producer's or a marker's, so it counts only if it lies between. */
+    long dated(long probedMs) {
+      return probedMs >= fromMs ? Math.min(probedMs, toMs) : toMs;
+    }
   }
 
   private final Job job;
   private final int source;
   private final long firstMs;
   private final Log log;
-  private final boolean hasOwnLimit;
-  private final long windowMs;
   private final long limitMs;
 
-  private long probedMs;
-  private long searchAtMs;
-  private boolean knowsPast;
+  /** How finely the first look dates the last event. */
+  private final long grainMs;
+
+  /** Empty if the source has a limit of its own. */
+  private final Optional<Steadiness> steadiness;
+
+  // Of the last look. The first two are null until one has succeeded.
+  private Between lastEvent;
+  private Map<Integer, Long> ends;
+  private long lookedMs;
+  private long probedThenMs;
+  private boolean hadGrown;
+
+  /** Whether the limit has passed since the last event, and the source has been judged for it. */
+  private boolean isQuiet;
+
   private OptionalLong silentSinceMs = OptionalLong.empty();
 
   /**
    * @param firstMs when the job began to read the source
+   * @param isStamped whether brokers stamp it, so that its offsets at any time can be found
    */
-  SilenceJudge(Job job, int source, long firstMs, Log log) {
+  SilenceJudge(Job job, int source, long firstMs, boolean isStamped, Log log) {
     this.job = job;
     this.source = source;
     this.firstMs = firstMs;
     this.log = log;
     OptionalLong own = job.sources().maxSilenceMs(job.topics().get(source));
-    hasOwnLimit = own.isPresent();
-    windowMs = windowMs(job, source);
+    long windowMs = windowMs(job, source);
     limitMs = own.orElse(SILENT_WINDOWS * windowMs);
+    grainMs = isStamped ? 1000 : job.windowLengthMs();
+    steadiness =
+        own.isPresent() ? Optional.empty() : Optional.of(new Steadiness(windowMs, firstMs));
   }
 
-  /**
-   * The length of the windows in which a source's events are looked for. For the default, that is
-   * the shortest time between the results of a query that reads it. A pane may be far shorter.
-   */
-  static long windowMs(Job job, int source) {
-    if (job.sources().maxSilenceMs(job.topics().get(source)).isPresent()) {
-      return job.windowLengthMs();
-    }
+  /** The shortest time between the results of a query that reads it. A pane may be far shorter. */
+  private static long windowMs(Job job, int source) {
     return job.queries().stream()
         .filter(query -> Sources.has(job.sourcesOf(query), source))
         .mapToLong(query -> ResultSchedule.of(job, query).slideMs())
@@ -69,62 +91,78 @@ final class SilenceJudge {
         .orElse(job.windowLengthMs());
   }
 
-  private long windowOf(long timeMs) {
-    return WindowArithmetic.floor(timeMs, windowMs);
+  /** If the log cannot be searched it throws, and keeps any verdict that it has. */
+  void step(KafkaHealthReport.Input probed, long nowMs) {
+    if (limitMs == NEVER || !isDue(probed, nowMs)) {
+      return;
+    }
+    // So early no run of windows can have been followed by a silence.
+    long youthMs =
+        limitMs
+            + steadiness
+                .map(any -> (Steadiness.IN_A_ROW - 1) * limitMs / SILENT_WINDOWS)
+                .orElse(0L);
+    if (nowMs - firstMs < youthMs) {
+      steadiness.ifPresent(Steadiness::sawStart);
+    } else if (ends == null && silentSinceMs.isEmpty()) {
+      silentSinceMs = OptionalLong.of(nowMs - limitMs); // It stands unless the look knows better.
+    }
+    log.look(activity -> look(activity, probed, nowMs));
+  }
+
+  private boolean isDue(KafkaHealthReport.Input probed, long nowMs) {
+    return ends == null
+        || nowMs - lookedMs >= Math.min(LONGEST_REST_MS, limitMs / LOOKS_IN_A_LIMIT)
+        || (isQuiet
+            ? !hadGrown && probed.lastEventMs() != probedThenMs
+            : nowMs - lastEventMs(probed) >= limitMs);
+  }
+
+  private void look(SourceActivity activity, KafkaHealthReport.Input probed, long nowMs) {
+    if (ends == null) {
+      lastEvent = search(activity, nowMs);
+    } else if (activity.hasEventsBetween(ends, activity.ends())) {
+      lastEvent = new Between(lookedMs + 1, nowMs);
+      isQuiet = false;
+    }
+    hadGrown = ends != null && !ends.equals(activity.ends());
+    ends = activity.ends();
+    lookedMs = nowMs;
+    probedThenMs = probed.lastEventMs();
+    if (!isQuiet) {
+      long lastMs = lastEventMs(probed);
+      boolean isOver = nowMs - lastMs >= limitMs;
+      boolean isSilent =
+          isOver && steadiness.map(its -> its.isSteady(activity, nowMs)).orElse(true);
+      silentSinceMs = isSilent ? OptionalLong.of(lastMs) : OptionalLong.empty();
+      isQuiet = isOver;
+    }
+  }
+
+  private Between search(SourceActivity activity, long nowMs) {
+    long fromMs = WindowArithmetic.floor(firstMs, grainMs);
+    OptionalLong found =
+        activity.lastWindowMs(fromMs, WindowArithmetic.floor(nowMs, grainMs), grainMs);
+    if (found.isEmpty()) {
+      // If the last event has expired, older totals need not be stale for it.
+      long atMs = steadiness.isPresent() ? Math.max(firstMs, nowMs - limitMs) : firstMs;
+      return new Between(atMs, atMs);
+    }
+    long endMs = found.getAsLong() + grainMs;
+    // Unless the end of that time is recorded, its events may have come at any later time.
+    return new Between(
+        found.getAsLong(), activity.offsetsAt(endMs).isPresent() ? Math.min(nowMs, endMs) : nowMs);
   }
 
   /**
-   * If the log cannot be searched it throws, and keeps any verdict that it has.
-   *
-   * @param lastEventMs as in {@link KafkaHealthReport.Input}
+   * What lies behind an open transaction may be events, if that began before the limit had passed.
+   * A producer that only aborts is silent all the same, since its next one begins later.
    */
-  void step(long lastEventMs, long nowMs) {
-    if (limitMs == NEVER) {
-      return;
-    }
-    if (lastEventMs != probedMs) {
-      // A probe's first time comes from the records' stamps. Each later one is growth that it saw.
-      boolean hasGrown = probedMs != 0 && lastEventMs != 0;
-      probedMs = lastEventMs;
-      searchAtMs = hasGrown ? lastEventMs + limitMs : nowMs;
-      silentSinceMs = hasGrown ? OptionalLong.empty() : silentSinceMs;
-      knowsPast |= hasGrown;
-    }
-    // Until then the default cannot apply, and a judge that is there sees all that follows.
-    knowsPast |= nowMs - firstMs < limitMs + (hasOwnLimit ? 0 : (STEADY_WINDOWS - 1) * windowMs);
-    if (nowMs >= searchAtMs) {
-      if (!knowsPast && silentSinceMs.isEmpty()) {
-        silentSinceMs =
-            OptionalLong.of(nowMs - limitMs); // It stands unless the search knows better.
-      }
-      silentSinceMs = log.ask(activity -> search(activity, nowMs));
-      knowsPast = true;
-    }
-  }
-
-  private OptionalLong search(SourceActivity activity, long nowMs) {
-    OptionalLong window = activity.lastWindowMs(windowOf(firstMs), windowOf(nowMs));
-    if (window.isEmpty() && activity.hasExpired() && !hasOwnLimit) {
-      searchAtMs = NEVER;
-      return silentSinceMs;
-    }
-    long lastMs = window.isEmpty() ? firstMs : lastEventIn(window.getAsLong(), activity, nowMs);
-    if (nowMs - lastMs < limitMs) {
-      searchAtMs = lastMs + limitMs;
-      return OptionalLong.empty();
-    }
-    boolean isSilent =
-        hasOwnLimit
-            || (window.isPresent()
-                && activity.hadEventsInEach(STEADY_WINDOWS - 1, window.getAsLong()));
-    searchAtMs = NEVER; // Only an event can change this.
-    return isSilent ? OptionalLong.of(lastMs) : OptionalLong.empty();
-  }
-
-  /** The probe's time may be a producer's, so it counts only if it lies in the window. */
-  private long lastEventIn(long startMs, SourceActivity activity, long nowMs) {
-    long endMs = activity.hasEnded(startMs) ? Math.min(nowMs, startMs + windowMs) : nowMs;
-    return probedMs >= startMs ? Math.min(probedMs, endMs) : endMs;
+  private long lastEventMs(KafkaHealthReport.Input probed) {
+    long committedMs = lastEvent.dated(probed.lastEventMs());
+    return probed.heldSinceMs() != 0 && probed.heldSinceMs() - committedMs < limitMs
+        ? Math.max(committedMs, probed.lastEventMs())
+        : committedMs;
   }
 
   Optional<SilentSource> verdict() {

@@ -18,9 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Function;
-import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -38,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * source's offsets at a boundary come from its brokers' stamps or, if producers stamp it, from the
  * job's cuts. It blocks, and is for one thread.
  */
-public final class SilenceWatch {
+public final class SilenceWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SilenceWatch.class);
   private static final int ANSWER_MS = 3000;
 
@@ -46,6 +44,7 @@ public final class SilenceWatch {
   private final JobManifest version;
   private final Job job;
   private final List<SilenceJudge> judges = new ArrayList<>();
+  private final List<EventFinder> finders = new ArrayList<>();
 
   public SilenceWatch(KafkaSettings kafka, JobHistory history) {
     this.kafka = kafka;
@@ -54,14 +53,16 @@ public final class SilenceWatch {
     for (int source = 0; source < job.sources().count(); source++) {
       int number = source;
       long firstMs = history.firstWith(source).firstWindowMs();
-      judges.add(new SilenceJudge(job, source, firstMs, question -> ask(number, question)));
+      boolean isStamped = !version.isByArrival(job.topics().get(source));
+      finders.add(new EventFinder(kafka, job, source));
+      judges.add(new SilenceJudge(job, source, firstMs, isStamped, viewer -> look(number, viewer)));
     }
   }
 
   public List<SilentSource> step(KafkaHealthReport probed, long nowMs) {
     for (int source = 0; source < judges.size(); source++) {
       try {
-        judges.get(source).step(probed.inputOf(job, source).lastEventMs(), nowMs);
+        judges.get(source).step(probed.inputOf(job, source), nowMs);
       } catch (InterruptException e) {
         throw e;
       } catch (KafkaException e) {
@@ -72,45 +73,83 @@ public final class SilenceWatch {
     return judges.stream().flatMap(judge -> judge.verdict().stream()).toList();
   }
 
-  private OptionalLong ask(int source, Function<SourceActivity, OptionalLong> question) {
-    String topic = job.topics().get(source);
-    try (Admin admin = ProvenAdmin.of(kafka)) {
+  private void look(int source, Consumer<SourceActivity> viewer) {
+    try (Admin admin = ProvenAdmin.of(kafka);
+        Look look = new Look(admin, source)) {
+      viewer.accept(look);
+    }
+  }
+
+  /** Asks Kafka each thing once, and only if it is needed. */
+  private final class Look implements SourceActivity, AutoCloseable {
+    private final Admin admin;
+    private final int source;
+    private final String topic;
+    private final Map<Integer, Long> ends;
+    private final Map<Long, Optional<Map<Integer, Long>>> atBoundaries = new HashMap<>();
+
+    /** Null until it is needed. */
+    private CutLookup cuts;
+
+    Look(Admin admin, int source) {
+      this.admin = admin;
+      this.source = source;
+      topic = job.topics().get(source);
       var described =
           admin.describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(ANSWER_MS));
       List<Integer> partitions =
           await(described.allTopicNames()).get(topic).partitions().stream()
               .map(TopicPartitionInfo::partition)
               .toList();
-      Map<Integer, Long> ends = offsets(admin, topic, partitions, OffsetSpec.latest());
-      if (!version.isByArrival(topic)) {
-        boolean isEmpty = ends.equals(offsets(admin, topic, partitions, OffsetSpec.earliest()));
-        return question.apply(
-            activity(
-                source,
-                ends,
-                isEmpty,
-                boundaryMs -> Optional.of(byStamps(admin, topic, ends, boundaryMs))));
+      ends = offsets(admin, topic, partitions, OffsetSpec.latest());
+    }
+
+    @Override
+    public Map<Integer, Long> ends() {
+      return ends;
+    }
+
+    @Override
+    public Optional<Map<Integer, Long>> offsetsAt(long boundaryMs) {
+      return atBoundaries.computeIfAbsent(
+          boundaryMs,
+          any ->
+              version.isByArrival(topic)
+                  ? cuts().offsetsAt(boundaryMs)
+                  : Optional.of(byStamps(admin, topic, ends, boundaryMs)));
+    }
+
+    @Override
+    public boolean hasEventsBetween(Map<Integer, Long> from, Map<Integer, Long> to) {
+      return finders.get(source).anyBetween(from, to);
+    }
+
+    @Override
+    public boolean hasExpiredSince(long boundaryMs) {
+      if (version.isByArrival(topic)) {
+        return ends.values().stream().anyMatch(end -> end > 0)
+            && cuts().reader().start(new TopicPartition(cuts().cutsTopic(), 0)) > 0;
       }
-      try (var reader =
-          new TopicReader(kafka, IsolationLevel.READ_COMMITTED, Duration.ofMillis(ANSWER_MS))) {
-        var cuts = new CutLookup(reader, new TopicNames(job.namespace()).ofSource(source).cuts());
-        boolean isTrimmed = reader.start(new TopicPartition(cuts.cutsTopic(), 0)) > 0;
-        return question.apply(activity(source, ends, isTrimmed, cuts::offsetsAt));
+      Map<Integer, Long> then = offsetsAt(boundaryMs).orElseThrow();
+      return offsets(admin, topic, ends.keySet(), OffsetSpec.earliest()).entrySet().stream()
+          .anyMatch(start -> start.getValue() > 0 && start.getValue() >= then.get(start.getKey()));
+    }
+
+    private CutLookup cuts() {
+      if (cuts == null) {
+        var reader =
+            new TopicReader(kafka, IsolationLevel.READ_COMMITTED, Duration.ofMillis(ANSWER_MS));
+        cuts = new CutLookup(reader, new TopicNames(job.namespace()).ofSource(source).cuts());
+      }
+      return cuts;
+    }
+
+    @Override
+    public void close() {
+      if (cuts != null) {
+        cuts.reader().close();
       }
     }
-  }
-
-  private SourceActivity activity(
-      int source,
-      Map<Integer, Long> ends,
-      boolean lacksPast,
-      LongFunction<Optional<Map<Integer, Long>>> lookup) {
-    Map<Long, Optional<Map<Integer, Long>>> known = new HashMap<>();
-    return new SourceActivity(
-        SilenceJudge.windowMs(job, source),
-        ends,
-        lacksPast && ends.values().stream().anyMatch(end -> end > 0),
-        boundaryMs -> known.computeIfAbsent(boundaryMs, lookup::apply));
   }
 
   private static Map<Integer, Long> byStamps(
@@ -130,5 +169,10 @@ public final class SilenceWatch {
     await(admin.listOffsets(asked, options).all())
         .forEach((partition, at) -> found.put(partition.partition(), at.offset()));
     return found;
+  }
+
+  @Override
+  public void close() {
+    finders.forEach(EventFinder::close);
   }
 }

@@ -3,31 +3,36 @@ package dev.weir.gateway.health;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.LongFunction;
-import java.util.stream.LongStream;
 
 /**
- * Says which windows had events of a source, from its offsets at their boundaries. Those are in
- * Kafka, so a process that starts during a silence finds the same as one that saw it begin.
- *
- * @param ends by partition, the source's end offsets
- * @param hasExpired whether Kafka has deleted all that could date the source's last events
- * @param offsetsAt the same at a boundary; empty if that is not recorded yet
+ * One look at a source's log, which says when it had events. That is all in Kafka, so a process
+ * that starts during a silence finds the same as one that saw it begin. Any method may throw.
  */
-record SourceActivity(
-    long windowMs,
-    Map<Integer, Long> ends,
-    boolean hasExpired,
-    LongFunction<Optional<Map<Integer, Long>>> offsetsAt) {
+interface SourceActivity {
+
+  /** By partition, where its committed records end. */
+  Map<Integer, Long> ends();
+
+  /** The same at a boundary. Empty if that is not recorded yet, or no longer. */
+  Optional<Map<Integer, Long>> offsetsAt(long boundaryMs);
+
+  /** See {@link EventFinder#anyBetween}. */
+  boolean hasEventsBetween(Map<Integer, Long> from, Map<Integer, Long> to);
+
+  /** Whether Kafka may have deleted what would date some events from a boundary on. */
+  boolean hasExpiredSince(long boundaryMs);
 
   /**
    * The start of the last window that had an event, among those that start from {@code firstMs} to
    * {@code latestMs}. It searches back in doubling steps, since most silences are short.
    */
-  OptionalLong lastWindowMs(long firstMs, long latestMs) {
+  default OptionalLong lastWindowMs(long firstMs, long latestMs, long windowMs) {
+    if (latestMs < firstMs) {
+      return OptionalLong.empty();
+    }
     long quietMs = latestMs + windowMs;
     long activeMs = latestMs;
-    for (long stepMs = windowMs; !hasEventsFrom(activeMs); stepMs *= 2) {
+    for (long stepMs = windowMs; !hasEventsIn(activeMs, quietMs); stepMs *= 2) {
       if (activeMs <= firstMs) {
         return OptionalLong.empty();
       }
@@ -36,7 +41,7 @@ record SourceActivity(
     }
     while (quietMs - activeMs > windowMs) {
       long middleMs = activeMs + (quietMs - activeMs) / windowMs / 2 * windowMs;
-      if (hasEventsFrom(middleMs)) {
+      if (hasEventsIn(middleMs, quietMs)) {
         activeMs = middleMs;
       } else {
         quietMs = middleMs;
@@ -45,31 +50,9 @@ record SourceActivity(
     return OptionalLong.of(activeMs);
   }
 
-  /**
-   * Whether the end of a window is recorded. If not, its events may have come at any later time.
-   */
-  boolean hasEnded(long startMs) {
-    return offsetsAt.apply(startMs + windowMs).isPresent();
-  }
-
-  /** Whether there were events in each of so many windows, which end where a window starts. */
-  boolean hadEventsInEach(int windows, long beforeMs) {
-    return LongStream.rangeClosed(1, windows)
-        .map(back -> beforeMs - back * windowMs)
-        .allMatch(startMs -> differ(at(startMs), at(startMs + windowMs)));
-  }
-
-  private boolean hasEventsFrom(long boundaryMs) {
-    return differ(at(boundaryMs), ends);
-  }
-
-  private Map<Integer, Long> at(long boundaryMs) {
-    return offsetsAt.apply(boundaryMs).orElse(ends);
-  }
-
-  /** A partition that was added in between was empty before. */
-  private static boolean differ(Map<Integer, Long> earlier, Map<Integer, Long> later) {
-    return later.entrySet().stream()
-        .anyMatch(end -> !end.getValue().equals(earlier.getOrDefault(end.getKey(), 0L)));
+  private boolean hasEventsIn(long fromMs, long toMs) {
+    return offsetsAt(fromMs)
+        .filter(from -> hasEventsBetween(from, offsetsAt(toMs).orElse(ends())))
+        .isPresent();
   }
 }

@@ -85,11 +85,12 @@ public final class ClusterStateFollower implements AutoCloseable {
   private void watchSilence() throws InterruptedException {
     while (true) {
       JobHistory watched = history.get();
-      SilenceWatch watch = new SilenceWatch(kafka, watched);
-      while (watched.latest().equals(history.get().latest())) {
-        cluster.sawSilent(watch.step(cluster.kafka(), clock.getAsLong()));
-        hasSoughtSilence = true;
-        Thread.sleep(SILENCE_STEP_MS);
+      try (SilenceWatch watch = new SilenceWatch(kafka, watched)) {
+        while (watched.latest().equals(history.get().latest())) {
+          cluster.sawSilent(watch.step(cluster.kafka(), clock.getAsLong()));
+          hasSoughtSilence = true;
+          Thread.sleep(SILENCE_STEP_MS);
+        }
       }
     }
   }

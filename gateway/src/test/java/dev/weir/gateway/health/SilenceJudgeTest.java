@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SilenceJudgeTest {
@@ -19,9 +21,15 @@ class SilenceJudgeTest {
   private static final long WINDOW_MS = 10_000;
 
   private final NavigableSet<Long> events = new TreeSet<>();
+
+  /** With those that hold no event. */
+  private final NavigableSet<Long> records = new TreeSet<>();
+
   private long recordedToMs = Long.MAX_VALUE;
   private int lookups;
-  private boolean hasExpired;
+  private long deletedToMs;
+  private long heldSinceMs;
+  private boolean isStamped;
   private boolean fails;
   private String window = "INTERVAL '10' SECOND";
   private String otherQuery = "";
@@ -41,32 +49,46 @@ class SilenceJudgeTest {
 
   private SilenceJudge judge(String setting) {
     return new SilenceJudge(
-        job(setting),
-        1,
-        START_MS,
-        question ->
-            question.apply(
-                new SourceActivity(
-                    WINDOW_MS, Map.of(0, (long) events.size()), hasExpired, this::offsetsAt)));
+        job(setting), 1, START_MS, isStamped, viewer -> viewer.accept(new Log()));
   }
 
-  private Optional<Map<Integer, Long>> offsetsAt(long boundaryMs) {
-    lookups++;
-    if (fails) {
-      throw new IllegalStateException("no answer");
+  /** One partition, in which each record's offset is its time. */
+  private final class Log implements SourceActivity {
+    @Override
+    public Map<Integer, Long> ends() {
+      return Map.of(0, records.isEmpty() ? 0 : records.last() + 1);
     }
-    return Optional.of(Map.of(0, (long) (hasExpired ? events : events.headSet(boundaryMs)).size()))
-        .filter(any -> boundaryMs <= recordedToMs);
+
+    @Override
+    public Optional<Map<Integer, Long>> offsetsAt(long boundaryMs) {
+      lookups++;
+      if (fails) {
+        throw new IllegalStateException("no answer");
+      }
+      return Optional.of(Map.of(0, Math.min(ends().get(0), Math.max(boundaryMs, deletedToMs))))
+          .filter(any -> boundaryMs <= recordedToMs);
+    }
+
+    @Override
+    public boolean hasEventsBetween(Map<Integer, Long> from, Map<Integer, Long> to) {
+      return !events.subSet(from.get(0), to.get(0)).isEmpty();
+    }
+
+    @Override
+    public boolean hasExpiredSince(long boundaryMs) {
+      return deletedToMs > 0;
+    }
   }
 
   /** Each comes 4 s into its window. */
   private long sendIn(long... windows) {
     LongStream.of(windows).forEach(nth -> events.add(START_MS + nth * WINDOW_MS + 4000));
+    records.addAll(events);
     return events.last();
   }
 
-  private static Optional<Long> silentSince(SilenceJudge judge, long probedMs, long nowMs) {
-    judge.step(probedMs, nowMs);
+  private Optional<Long> silentSince(SilenceJudge judge, long probedMs, long nowMs) {
+    judge.step(new KafkaHealthReport.Input(1, probedMs, 0, 1, List.of(), heldSinceMs, ""), nowMs);
     return judge.verdict().map(SilentSource::sinceMs);
   }
 
@@ -104,8 +126,8 @@ class SilenceJudgeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
-  void oneThatMissedAnyOfTheSixWindowsBeforeIsNot(int missed) {
-    long lastMs = sendIn(LongStream.range(-3, 6).filter(nth -> nth != missed).toArray());
+  void oneThatNeverHadEventsInSixWindowsInARowIsNot(int missed) {
+    long lastMs = sendIn(LongStream.range(0, 60).filter(nth -> nth % 6 != missed).toArray());
 
     assertThat(silentSince(judge(""), lastMs, lastMs + 600_000)).isEmpty();
   }
@@ -118,30 +140,106 @@ class SilenceJudgeTest {
 
     assertThat(silentSince(judge(""), probedMs, lastMs + 3 * 86_400_000))
         .contains(START_MS + 16 * WINDOW_MS);
-    assertThat(lookups).isLessThan(50);
+    assertThat(lookups).isLessThan(200);
   }
 
   @Test
-  void onceItsEventsHaveExpiredEachJudgeKeepsItsVerdictAndANewOneCallsItSilent() {
-    long lastMs = sendIn(10);
-    SilenceJudge sawItRare = judge("");
-    assertThat(silentSince(sawItRare, lastMs, lastMs + 600_000)).isEmpty();
-    lastMs = sendIn(110, 111, 112, 113, 114, 115);
+  void onceItsEventsHaveExpiredAJudgeKeepsItsVerdictAndANewOneCallsItSilent() {
+    long lastMs = sendIn(110, 111, 112, 113, 114, 115);
     SilenceJudge sawItSteady = judge("");
     assertThat(silentSince(sawItSteady, lastMs, lastMs + 600_000)).contains(lastMs);
     long nowMs = lastMs + 86_400_000;
 
-    hasExpired = true;
+    deletedToMs = nowMs;
 
-    assertThat(silentSince(sawItRare, 0, nowMs)).isEmpty();
     assertThat(silentSince(sawItSteady, 0, nowMs)).contains(lastMs);
     assertThat(silentSince(judge(""), -1, nowMs)).contains(nowMs - 30_000);
   }
 
   @Test
+  void aRareSourceStaysRareOnceItsEventsHaveExpired() {
+    long lastMs = sendIn(10);
+    SilenceJudge judge = judge("");
+    assertThat(silentSince(judge, lastMs, lastMs + 600_000)).isEmpty();
+
+    deletedToMs = lastMs + 1;
+    lastMs = sendIn(9000);
+
+    assertThat(silentSince(judge, lastMs, lastMs)).isEmpty();
+    assertThat(silentSince(judge, lastMs, lastMs + 600_000)).isEmpty();
+  }
+
+  @Test
+  void aNewJudgeTakesWindowsThatWereDeletedToHaveBeenSteady() {
+    long lastMs = sendIn(10, 11, 12, 13, 14, 15);
+    deletedToMs = lastMs - 15_000;
+
+    assertThat(silentSince(judge(""), lastMs, lastMs + 30_000)).contains(lastMs);
+  }
+
+  @Test
+  void aSourceThatFaltersBeforeItDiesIsSilent() {
+    long lastMs = sendIn(0, 1, 2, 3, 4, 5, 7, 8);
+
+    assertThat(silentSince(judge(""), lastMs, lastMs + 30_000)).contains(lastMs);
+  }
+
+  @Test
+  void strayEventsLeaveASourceSteadyForOldAndNewJudgesAlikeUntilThereHaveBeenMany() {
+    SilenceJudge old = judge("");
+    sendIn(0, 1, 2, 3, 4, 5);
+    for (int stray = 1; stray < 30; stray++) {
+      long lastMs = sendIn(100L * stray);
+      assertThat(silentSince(old, lastMs, lastMs + 100)).isEmpty();
+
+      assertThat(silentSince(old, lastMs, lastMs + 30_000))
+          .isEqualTo(stray <= 18 ? Optional.of(lastMs) : Optional.empty())
+          .isEqualTo(silentSince(judge(""), lastMs, lastMs + 30_000));
+    }
+  }
+
+  /** Such as aborted ones, each of whose transactions is open for a second. */
+  @ParameterizedTest
+  @CsvSource({"'', 10, 30000", "10s, 10, 10000", "10s, 3600, 10000"})
+  void recordsWithoutEventsEndNoSilence(String setting, int windowS, long limitMs) {
+    isStamped = true;
+    window = "INTERVAL '%d' SECOND(4)".formatted(windowS);
+    SilenceJudge old = judge(setting);
+    long lastMs = sendIn(0, 1, 2, 3, 4, 5);
+    for (long nowMs = lastMs; nowMs < lastMs + 100_000; nowMs += 500) {
+      records.add(nowMs);
+      heldSinceMs = nowMs - 1000;
+
+      for (SilenceJudge judge : List.of(old, judge(setting))) {
+        boolean isSilent = silentSince(judge, nowMs, nowMs).isPresent();
+        if (nowMs < lastMs + limitMs || nowMs >= lastMs + limitMs + 2000) {
+          assertThat(isSilent)
+              .as("after %d ms", nowMs - lastMs)
+              .isEqualTo(nowMs >= lastMs + limitMs);
+        }
+      }
+    }
+    heldSinceMs = 0;
+    lastMs = sendIn(16);
+    assertThat(silentSince(old, lastMs, lastMs + 100)).isEmpty();
+  }
+
+  @Test
+  void aLongTransactionIsNoSilenceWhileItsProducerWrites() {
+    SilenceJudge judge = judge("10s");
+    long lastMs = sendIn(0);
+    assertThat(silentSince(judge, lastMs, lastMs)).isEmpty();
+    heldSinceMs = lastMs + 1000;
+    long writtenMs = lastMs + 50_000;
+
+    assertThat(silentSince(judge, writtenMs, writtenMs + 9999)).isEmpty();
+    assertThat(silentSince(judge, writtenMs, writtenMs + 10_000)).contains(writtenMs);
+  }
+
+  @Test
   void aNewJobsSourceIsNotSilentForEventsThatExpiredBeforeIt() {
     sendIn(-100);
-    hasExpired = true;
+    deletedToMs = START_MS;
     SilenceJudge judge = judge("");
 
     assertThat(silentSince(judge, 0, START_MS + 1000)).isEmpty();
@@ -154,7 +252,7 @@ class SilenceJudgeTest {
     SilenceJudge judge = judge("");
     fails = true;
 
-    assertThatThrownBy(() -> judge.step(lastMs, lastMs + 600_000)).hasMessage("no answer");
+    assertThatThrownBy(() -> silentSince(judge, lastMs, lastMs + 600_000)).hasMessage("no answer");
     assertThat(judge.verdict()).isPresent();
     fails = false;
     assertThat(silentSince(judge, lastMs, lastMs + 601_000)).isEmpty();

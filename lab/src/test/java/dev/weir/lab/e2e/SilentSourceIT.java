@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -93,6 +94,65 @@ class SilentSourceIT {
       await()
           .atMost(Site.PATIENCE)
           .until(() -> awaitTotals(second, "world").contains("\"stale\":false"));
+    } finally {
+      sender.shutdownNow();
+    }
+  }
+
+  @Test
+  void soTheyAreWhileTheirRecordsAreAbortedOrHoldNoEvent() throws Exception {
+    String job =
+        JOB.formatted(eu, asia + ", each: item, max_items: 5")
+            .replace("fields:", "max_silence: 3s, fields:");
+    AtomicBoolean hasEvents = new AtomicBoolean(true);
+    var sender = Executors.newSingleThreadScheduledExecutor();
+    try (Site site = new Site(folder, "30s", job);
+        Admin admin = site.kafka().admin();
+        var plain = Impressions.producer(Map.of());
+        var transactional = Impressions.producer(Map.of("transactional.id", eu))) {
+      site.createInput(1, "LogAppendTime");
+      var stamped = Map.of("message.timestamp.type", "LogAppendTime");
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic(eu, 2, (short) 1).configs(stamped),
+                  new NewTopic(asia, 2, (short) 1)))
+          .all()
+          .get();
+      transactional.initTransactions();
+      String event = "{\"c\":\"a\"}";
+      Runnable send =
+          () -> {
+            boolean isLive = hasEvents.get();
+            var unusedAck = plain.send(new ProducerRecord<>(site.input(), event));
+            unusedAck = plain.send(new ProducerRecord<>(asia, isLive ? "[" + event + "]" : "[]"));
+            unusedAck = plain.send(new ProducerRecord<>(asia, null));
+            transactional.beginTransaction();
+            unusedAck = transactional.send(new ProducerRecord<>(eu, event));
+            transactional.flush();
+            if (isLive) {
+              transactional.commitTransaction();
+            } else {
+              transactional.abortTransaction();
+            }
+          };
+      var sending = sender.scheduleWithFixedDelay(send, 0, 100, TimeUnit.MILLISECONDS);
+      int first = FreePorts.free();
+      site.startNodeOn(first);
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> awaitTotals(first, "world").contains("\"stale\":false"));
+
+      hasEvents.set(false);
+      await().atMost(Site.PATIENCE).until(() -> awaitTotals(first, "world").contains(BOTH));
+      assertThat(site.status().lines().toString())
+          .contains(eu + ", the topic of source eu", asia + ", the topic of source asia");
+      assertThat(sending.isDone()).as("the producers have failed").isFalse();
+
+      hasEvents.set(true);
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> awaitTotals(first, "world").contains("\"stale\":false"));
     } finally {
       sender.shutdownNow();
     }
