@@ -57,5 +57,4 @@ The same comparison of the large run was stopped before the API's 36 pages had c
 
 1. Days in a zone other than UTC. Hours add up to those, with wider bounds until they are exact.
 2. Write only the rows that differ, if a large job's five-minute writings are too much for a sink.
-3. A step that cuts a quarter of an hour is not corrected once its single windows are deleted. It could at least lose its bounds.
-4. With no gateway at all, nothing saves past days, so the export holds their sums in memory.
+3. With no gateway at all, nothing saves past days, so the export holds their sums in memory.

@@ -132,7 +132,7 @@ final class ExportCommand implements Runnable {
             .reduce((earlier, later) -> later)
             .orElseThrow();
     StepExporter.requireFit(last, query, step);
-    var target = new StepTopic.Target(query, step.ms(), into, withSchema);
+    var target = new StepTopic.Target(job.get().first().id(), query, step.ms(), into, withSchema);
     try (var exporter = new StepExporter(kafka, job, target)) {
       keepTrying(
           () -> {

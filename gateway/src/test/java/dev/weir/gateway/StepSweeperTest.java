@@ -4,6 +4,8 @@ import static dev.weir.gateway.Log.START;
 import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.job.Misreading;
+import dev.weir.engine.job.UnverifiedWindows;
 import dev.weir.gateway.row.ResultLocation;
 import dev.weir.gateway.row.ServedBound;
 import dev.weir.gateway.row.ShardResult;
@@ -20,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StepSweeperTest {
@@ -34,6 +38,7 @@ class StepSweeperTest {
     final Map<String, StepTotals> steps = new TreeMap<>();
     final Map<String, StepMark> marks = new HashMap<>();
     final List<StepTotals> written = new ArrayList<>();
+    final List<Long> unbounded = new ArrayList<>();
     int writes;
 
     @Override
@@ -52,6 +57,12 @@ class StepSweeperTest {
     @Override
     public void confirm(Step step, StepMark mark) {
       marks.put(step.id(), mark);
+    }
+
+    @Override
+    public void dropBounds(Step step, StepMark mark) {
+      unbounded.add(step.startMs());
+      confirm(step, mark);
     }
   }
 
@@ -284,5 +295,30 @@ class StepSweeperTest {
     List<GroupTotal> totals = new ArrayList<>();
     table.steps.values().forEach(step -> step.forEach(totals::add));
     assertThat(totals).map(total -> total.bounds().get(0).high()).containsExactly(5.0 * windows);
+  }
+
+  /** The news comes while no export runs, and the next one finds the single windows deleted. */
+  @ParameterizedTest
+  @CsvSource({"nothing, false", "correction, true", "misreading, true"})
+  void stepsWhoseWindowsAreGoneLoseTheirBoundsOnlyIfTheirQuarterHourChanges(
+      String news, boolean dropsFirst) {
+    int quarterHour = (int) (15 * MINUTE / WINDOW);
+    IntStream.range(0, quarterHour)
+        .forEach(nth -> store.add(log.window(nth, 0).row("a", "east", 1).commit()));
+    settle(new StepSweeper(store, "pacing", 5 * MINUTE, table));
+    if (news.equals("correction")) {
+      store.addRecount(
+          log.window(1, 0).row("a", "east", 9).with("stragglers_included", 8).correction());
+    } else if (news.equals("misreading")) {
+      var span = new UnverifiedWindows.Span(1, "pacing", 0, START + WINDOW, Misreading.WRONG_ROW);
+      store.disbelieve(new UnverifiedWindows(List.of(span), Set.of()));
+    }
+    IntStream.range(quarterHour, 6 * quarterHour)
+        .forEach(nth -> store.add(log.window(nth, 0).row("a", "east", 1).commit()));
+
+    settle(new StepSweeper(store, "pacing", 5 * MINUTE, table));
+    settle(new StepSweeper(store, "pacing", 5 * MINUTE, table));
+
+    assertThat(table.unbounded).isEqualTo(dropsFirst ? List.of(START) : List.of());
   }
 }

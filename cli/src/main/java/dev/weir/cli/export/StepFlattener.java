@@ -13,10 +13,14 @@ import dev.weir.gateway.step.Step;
 import dev.weir.gateway.step.StepTotals;
 import dev.weir.gateway.totals.GroupTotal;
 import dev.weir.kafka.JsonRecords;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns one step's totals into rows, whose keys stay the same whenever it is written. */
 final class StepFlattener {
@@ -50,6 +54,28 @@ final class StepFlattener {
 
   static boolean isSuperseded(Row row) {
     return row.columns().path(FlatColumns.SOURCE).asText().equals(SUPERSEDED);
+  }
+
+  /**
+   * An exported row with only its estimates. It goes by the row's own columns, which may be old.
+   */
+  static Row withoutBounds(Row row) {
+    var copy = new Row(row.key(), row.value().deepCopy());
+    var columns = (ObjectNode) copy.columns();
+    // Each measure has three columns in a row: its estimate, its low and its high.
+    List<String> names = row.columns().propertyStream().map(Map.Entry::getKey).toList();
+    for (int at = names.size() - 1;
+        at >= 2 && names.get(at).matches(".*_high_*") && names.get(at - 1).matches(".*_low_*");
+        at -= 3) {
+      columns.putNull(names.get(at)).putNull(names.get(at - 1));
+    }
+    String reasons =
+        Stream.of((columns.path("reasons").asText("") + ",missing_input").split(","))
+            .filter(reason -> !reason.isEmpty())
+            .distinct()
+            .collect(Collectors.joining(","));
+    columns.put("basis", "extrapolated").put("degraded", true).put("reasons", reasons);
+    return copy;
   }
 
   Row rowOf(GroupTotal total) {

@@ -2,11 +2,13 @@ package dev.weir.cli.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.TransactionalId;
 import dev.weir.engine.failover.WriterTimeouts;
+import dev.weir.gateway.step.QuarterMark;
 import dev.weir.gateway.step.Step;
 import dev.weir.gateway.step.StepMark;
 import dev.weir.gateway.step.StepSweeper;
@@ -17,13 +19,16 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -43,11 +48,20 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
   private static final String WITHDRAWN = "weir.superseded";
   private static final int ROWS_PER_TRANSACTION = 10_000;
 
-  /** What is exported, and where to. */
-  public record Target(String query, long stepMs, String topic, boolean withSchema) {}
+  /**
+   * What is exported, and where to.
+   *
+   * @param job the id of the job's first version
+   */
+  public record Target(String job, String query, long stepMs, String topic, boolean withSchema) {}
 
-  /** What the header of a step's last row says. */
-  record Seal(String query, long stepMs, StepMark mark) {
+  /**
+   * What the header of a step's last row says.
+   *
+   * @param job null if an earlier release wrote it
+   * @param isRenewal whether that row was written again alone, so that the others come earlier
+   */
+  record Seal(String job, String query, long stepMs, StepMark mark, boolean isRenewal) {
 
     /** Kafka Connect would parse a header of JSON, and its JDBC sink then fails. */
     byte[] toHeader() {
@@ -66,6 +80,10 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
   /** Every row of a step that still stands is in the offsets [from, to). */
   private static final class Written {
     StepMark mark;
+
+    /** As its seal has them. */
+    QuarterMark sealedQuarters;
+
     long from;
     long to;
 
@@ -117,11 +135,24 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
           "Topic %s has records other than the totals of %s by this step. Name another with --into."
               .formatted(target.topic, target.query));
     }
+    if (seal.map(Seal::job).filter(job -> !job.equals(target.job)).isPresent()) {
+      throw new SetupException(
+          ("Topic %s has the totals of another job, such as one that was removed. Delete it and its"
+                  + " rows in any database, or name another with --into.")
+              .formatted(target.topic));
+    }
     Written step = steps.computeIfAbsent(id, any -> new Written());
     step.unsealedFrom = step.unsealedFrom < 0 ? row.offset() : step.unsealedFrom;
-    step.from = step.to == 0 || seal.isPresent() ? step.unsealedFrom : step.from;
+    step.from =
+        step.to == 0 || seal.filter(its -> !its.isRenewal).isPresent()
+            ? step.unsealedFrom
+            : step.from;
     step.to = row.offset() + 1;
-    step.mark = seal.map(Seal::mark).orElse(step.mark == null ? null : step.mark.torn());
+    // A seal that names no job may be another's, with the same counts and other totals.
+    step.mark =
+        seal.map(its -> its.job == null ? its.mark.unchecked() : its.mark)
+            .orElse(step.mark == null ? null : step.mark.torn());
+    step.sealedQuarters = step.mark == null ? null : step.mark.quarters();
     step.unsealedFrom = seal.isPresent() ? -1 : step.unsealedFrom;
   }
 
@@ -136,7 +167,68 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
 
   @Override
   public void confirm(Step step, StepMark mark) {
-    steps.get(step.id()).mark = mark;
+    Written written = steps.get(step.id());
+    written.mark = mark;
+    if (!mark.quarters().equals(written.sealedQuarters)) {
+      List<Row> last = new ArrayList<>();
+      read(step.id(), written.to - 1, written.to, record -> rowOf(record).ifPresent(last::add));
+      last.forEach(row -> seal(written, new Transactions(), row, mark, true));
+    }
+  }
+
+  @Override
+  public void dropBounds(Step step, StepMark mark) {
+    Written written = steps.get(step.id());
+    Map<String, Long> lastOffsets = new HashMap<>();
+    read(
+        step.id(),
+        written.from,
+        written.to,
+        row -> lastOffsets.put(new String(row.key(), UTF_8), row.offset()));
+    var out = new Transactions();
+    // Whichever row comes last carries the seal.
+    Deque<Row> unsent = new ArrayDeque<>();
+    read(
+        step.id(),
+        written.from,
+        written.to,
+        record ->
+            rowOf(record)
+                .filter(
+                    row ->
+                        lastOffsets.getOrDefault(row.key(), -1L) == record.offset()
+                            && !StepFlattener.isSuperseded(row))
+                .ifPresent(
+                    row -> {
+                      Optional.ofNullable(unsent.poll())
+                          .ifPresent(before -> out.add(recordOf(before)));
+                      unsent.add(StepFlattener.withoutBounds(row));
+                    }));
+    written.mark = mark;
+    unsent.forEach(last -> seal(written, out, last, mark, false));
+    LOG.warn(
+        "The totals from {} to {} have lost their bounds: their input has changed, and their single windows are gone",
+        Instant.ofEpochMilli(step.fromMs()),
+        Instant.ofEpochMilli(step.toMs()));
+  }
+
+  private static Optional<Row> rowOf(ConsumerRecord<byte[], byte[]> record) {
+    return JsonRecords.parse(record.value(), JsonNode.class)
+        .map(value -> new Row(new String(record.key(), UTF_8), value));
+  }
+
+  /** Ends the writing of a step with its last row. */
+  private void seal(Written step, Transactions out, Row last, StepMark mark, boolean isRenewal) {
+    ProducerRecord<byte[], byte[]> sealed = recordOf(last);
+    sealed
+        .headers()
+        .add(HEADER, new Seal(target.job, target.query, target.stepMs, mark, isRenewal).toHeader());
+    out.add(sealed);
+    out.commit();
+    step.mark = mark;
+    step.sealedQuarters = mark.quarters();
+    step.from = isRenewal ? step.from : out.offsets.getMin();
+    step.to = out.offsets.getMax() + 1;
   }
 
   @Override
@@ -155,13 +247,7 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
     isStanding.remove(last.key());
     isStanding.values().removeIf(stands -> !stands);
     isStanding.keySet().forEach(key -> out.add(recordOf(rows.withdrawal(key))));
-    ProducerRecord<byte[], byte[]> sealed = recordOf(last);
-    sealed.headers().add(HEADER, new Seal(target.query, target.stepMs, mark).toHeader());
-    out.add(sealed);
-    out.commit();
-    step.mark = mark;
-    step.from = out.offsets.getMin();
-    step.to = out.offsets.getMax() + 1;
+    seal(step, out, last, mark, false);
     LOG.info(
         "Wrote {} totals from {} to {}",
         totals.groups(),
@@ -172,18 +258,23 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
   /** By key, whether a row of a step has not been withdrawn. */
   private Map<String, Boolean> standingRows(String id, Written step) {
     Map<String, Boolean> isStanding = new HashMap<>();
-    if (step.from < step.to) {
-      RecordSink sink =
-          RecordSink.of(
-              row -> {
-                if (id.equals(StepFlattener.stepOf(row.key()))) {
-                  isStanding.put(
-                      new String(row.key(), UTF_8), row.headers().lastHeader(WITHDRAWN) == null);
-                }
-              });
-      reader.readRange(partition, step.from, step.to, sink.mending());
-    }
+    read(
+        id,
+        step.from,
+        step.to,
+        row ->
+            isStanding.put(
+                new String(row.key(), UTF_8), row.headers().lastHeader(WITHDRAWN) == null));
     return isStanding;
+  }
+
+  /** Hands over a step's rows among some offsets. */
+  private void read(String id, long from, long to, Consumer<ConsumerRecord<byte[], byte[]>> each) {
+    if (from < to) {
+      RecordSink sink =
+          RecordSink.of(each).unless(row -> !id.equals(StepFlattener.stepOf(row.key())));
+      reader.readRange(partition, from, to, sink.mending());
+    }
   }
 
   private ProducerRecord<byte[], byte[]> recordOf(Row row) {

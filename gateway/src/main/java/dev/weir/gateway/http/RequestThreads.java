@@ -2,7 +2,6 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.limit.FairRequestExecutor;
 import dev.weir.gateway.row.UnanswerableException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -11,12 +10,6 @@ import java.util.function.Supplier;
  * queues for the archive's one thread.
  */
 record RequestThreads(FairRequestExecutor workers, FairRequestExecutor archive) {
-
-  /**
-   * How often a question may read old rows. Its range may move on meanwhile, each end may need a
-   * rollup and rows, and each query and version reads its own.
-   */
-  private static final int MOST_READS = 16;
 
   /** It is told whether it runs on the archive's thread. */
   interface Question<T> {
@@ -28,17 +21,7 @@ record RequestThreads(FairRequestExecutor workers, FairRequestExecutor archive) 
    * read can evict them from the cache.
    */
   static <T> T readAndAnswer(Question<T> question) {
-    for (int reads = 0; ; reads++) {
-      try {
-        return question.answer(true);
-      } catch (UnanswerableException notYet) {
-        Optional<UnanswerableException> failure =
-            reads < MOST_READS ? notYet.read() : Optional.of(notYet);
-        if (failure.isPresent()) {
-          throw failure.get();
-        }
-      }
-    }
+    return UnanswerableException.afterReads(() -> question.answer(true));
   }
 
   <T> CompletableFuture<T> ask(Object caller, Question<T> question) {

@@ -15,6 +15,7 @@ import dev.weir.gateway.totals.UnusedEvents;
 import dev.weir.gateway.totals.WindowCountsByCertainty;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Adds up the totals of one request. A breakdown gets narrower bounds where the caller may read
@@ -102,13 +103,13 @@ record TotalsAdder(
 
   /** Empty if some of the single windows are gone. The range's sums give a total without them. */
   private Optional<List<BreakdownTotals.Pair>> pairsWith(Query whole, int[] by) {
-    RequestThreads.Question<List<BreakdownTotals.Pair>> pairs =
-        any ->
+    Supplier<List<BreakdownTotals.Pair>> pairs =
+        () ->
             BreakdownTotals.Pair.match(
                 store.totals().recountedWindows(whole, range.fromMs(), range.toMs()),
                 store.totals().recountedWindows(selection.query(), range.fromMs(), range.toMs()));
     try {
-      var found = alone ? RequestThreads.readAndAnswer(pairs) : pairs.answer(false);
+      var found = alone ? UnanswerableException.afterReads(pairs) : pairs.get();
       requireMemory(by);
       return Optional.of(found);
     } catch (UnanswerableException refusal) {

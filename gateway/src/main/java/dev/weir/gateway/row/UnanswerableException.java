@@ -1,6 +1,7 @@
 package dev.weir.gateway.row;
 
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Thrown when the store lacks data that an answer needs, since it never answers from part of the
@@ -9,6 +10,12 @@ import java.util.Optional;
 public final class UnanswerableException extends RuntimeException {
 
   private static final long serialVersionUID = 1L;
+
+  /**
+   * How often a question may read old rows. Its range may move on meanwhile, each end may need a
+   * rollup and rows, and each query and version reads its own.
+   */
+  private static final int MOST_READS = 16;
 
   /** Whether asking again can help. */
   public enum Why {
@@ -53,6 +60,21 @@ public final class UnanswerableException extends RuntimeException {
       return Optional.empty();
     } catch (UnanswerableException refusal) {
       return Optional.of(refusal);
+    }
+  }
+
+  /** Answers a question, and reads what it needs on the calling thread, or throws why it cannot. */
+  public static <T> T afterReads(Supplier<T> question) {
+    for (int reads = 0; ; reads++) {
+      try {
+        return question.get();
+      } catch (UnanswerableException notYet) {
+        Optional<UnanswerableException> failure =
+            reads < MOST_READS ? notYet.read() : Optional.of(notYet);
+        if (failure.isPresent()) {
+          throw failure.get();
+        }
+      }
     }
   }
 }

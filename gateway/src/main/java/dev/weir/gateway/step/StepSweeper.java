@@ -1,5 +1,7 @@
 package dev.weir.gateway.step;
 
+import static dev.weir.gateway.row.UnanswerableException.afterReads;
+
 import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.gateway.row.UnanswerableException;
@@ -33,6 +35,13 @@ public final class StepSweeper {
   /** A step that keeps changing is written twelve times in its length, or this often. */
   private static final long LONGEST_REFRESH_MS = 300_000;
 
+  private static final long QUARTER_HOUR_MS = 15 * 60_000;
+
+  /**
+   * Late events may keep coming, and the mark of their quarter hour is made again only so often.
+   */
+  private static final long QUARTERS_REST_MS = 30_000;
+
   private static final int REFRESHES_OF_A_STEP = 12;
 
   /** Where steps are written. */
@@ -42,9 +51,17 @@ public final class StepSweeper {
     /** Replaces all that it has of a step. */
     void write(StepTotals totals, StepMark mark);
 
-    /** Takes a new mark for a step whose totals are as they were. It need not be durable. */
+    /**
+     * Takes a new mark for a step whose totals are as they were. Only its quarters must be durable.
+     */
     void confirm(Step step, StepMark mark);
+
+    /** Keeps a step's estimates, and takes its bounds away. */
+    void dropBounds(Step step, StepMark mark);
   }
+
+  /** The mark of some quarter hours, and a digest of what it was made from. */
+  private record KnownQuarters(long inputs, QuarterMark mark, long restsUntilMs) {}
 
   /** The query's last version of those that totals add up across, and the windows of them all. */
   private record Lineage(Query last, long fromMs, long toMs) {}
@@ -58,6 +75,7 @@ public final class StepSweeper {
   /** By its id, the time before which a step that was just added up is left to drift. */
   private final Map<String, Long> restsUntilMs = new HashMap<>();
 
+  private final Map<String, KnownQuarters> quartersById = new HashMap<>();
   private final Set<UnanswerableException.Why> warnedOf = new HashSet<>();
   private long nextOldMs;
   private long oldStepsDueMs;
@@ -103,7 +121,7 @@ public final class StepSweeper {
   private void sweep(List<Lineage> lineages, long fromMs, long toMs, long nowMs) {
     for (long startMs = fromMs; startMs < toMs; startMs += stepMs) {
       for (Lineage lineage : lineages) {
-        stepOf(lineage, startMs).ifPresent(step -> update(step, nowMs));
+        stepOf(lineage, startMs, startMs + stepMs).ifPresent(step -> update(lineage, step, nowMs));
       }
     }
   }
@@ -123,8 +141,7 @@ public final class StepSweeper {
     return all;
   }
 
-  private Optional<Step> stepOf(Lineage lineage, long startMs) {
-    long endMs = startMs + stepMs;
+  private Optional<Step> stepOf(Lineage lineage, long startMs, long endMs) {
     long fromMs =
         Math.max(lineage.fromMs, versions.scheduleAt(lineage.last, startMs).roundUp(startMs));
     long lastMs = versions.scheduleAt(lineage.last, endMs).roundUp(endMs);
@@ -142,17 +159,37 @@ public final class StepSweeper {
         .filter(its -> versions.firstPositionMs(its) == lineage.fromMs);
   }
 
-  private void update(Step step, long nowMs) {
+  private void update(Lineage lineage, Step step, long nowMs) {
     Optional<StepMark> written = table.markOf(step);
-    StepMark mark = ifAnswerable(() -> markOf(step)).orElse(null);
-    if (mark == null || written.filter(old -> !callsForNew(old, mark, step)).isPresent()) {
+    // These come first, so that they tell of nothing that the step's totals lack.
+    Optional<QuarterMark> quarters = quartersOf(lineage, step, nowMs);
+    try {
+      update(
+          step,
+          written,
+          quarters.or(() -> written.map(StepMark::quarters)).orElse(QuarterMark.PLAIN),
+          nowMs);
+    } catch (UnanswerableException refusal) {
+      passOver(refusal);
+      if (refusal.why() != UnanswerableException.Why.CATCHING_UP
+          && written.isPresent()
+          && quarters.filter(now -> now.undoes(written.get().quarters())).isPresent()) {
+        table.dropBounds(step, written.get().torn().with(quarters.get()));
+      }
+    }
+  }
+
+  private void update(Step step, Optional<StepMark> written, QuarterMark quarters, long nowMs) {
+    StepMark mark = afterReads(() -> markOf(step, quarters));
+    boolean isAsWritten = written.filter(old -> old.inputs() == mark.inputs()).isPresent();
+    if (isAsWritten && !quarters.equals(written.get().quarters())) {
+      table.confirm(step, written.get().with(quarters));
+    }
+    if (written.filter(old -> !callsForNew(old, mark, step)).isPresent()) {
       return;
     }
     // The store may have changed since. The next sweep then finds the mark out of date.
-    StepTotals totals = ifAnswerable(() -> new StepTotals(store, step)).orElse(null);
-    if (totals == null) {
-      return;
-    }
+    StepTotals totals = afterReads(() -> new StepTotals(store, step));
     StepMark next = mark.with(totals);
     if (written.filter(old -> old.totals() == next.totals()).isPresent()) {
       table.confirm(step, next);
@@ -173,30 +210,55 @@ public final class StepSweeper {
         && !(old.driftsTo(now) && restsUntilMs.containsKey(step.id()));
   }
 
-  private StepMark markOf(Step step) {
+  private StepMark markOf(Step step, QuarterMark quarters) {
     var inputs = store.totals().inputsOf(step.query(), step.fromMs(), step.toMs());
     return StepMark.of(
-        step, StepTotals.digestOf(List.of(inputs, step.toMs(), step.isOver())), inputs.counts());
+        step,
+        StepTotals.digestOf(List.of(inputs, step.toMs(), step.isOver())),
+        inputs.counts(),
+        quarters);
+  }
+
+  /** Empty if the step is whole quarter hours, or until those that it lies in are over. */
+  private Optional<QuarterMark> quartersOf(Lineage lineage, Step step, long nowMs) {
+    if (stepMs % QUARTER_HOUR_MS == 0) {
+      return Optional.empty();
+    }
+    long startMs = WindowArithmetic.floor(step.startMs(), QUARTER_HOUR_MS);
+    long endMs = WindowArithmetic.floor(step.endMs() - 1, QUARTER_HOUR_MS) + QUARTER_HOUR_MS;
+    return stepOf(lineage, startMs, endMs)
+        .filter(Step::isOver)
+        .flatMap(quarters -> ifAnswerable(() -> markOfQuarters(quarters, nowMs)));
+  }
+
+  private QuarterMark markOfQuarters(Step quarters, long nowMs) {
+    KnownQuarters known = quartersById.get(quarters.id());
+    if (known == null || known.restsUntilMs <= nowMs) {
+      var inputs = store.totals().inputsOf(quarters.query(), quarters.fromMs(), quarters.toMs());
+      long digest = StepTotals.digestOf(List.of(inputs));
+      QuarterMark mark =
+          known != null && known.inputs == digest
+              ? known.mark
+              : QuarterMark.of(store.totals(), quarters, inputs);
+      known = new KnownQuarters(digest, mark, nowMs + QUARTERS_REST_MS);
+      quartersById.put(quarters.id(), known);
+    }
+    return known.mark;
   }
 
   /** Empty if the store is still reading what that needs, or can no longer get it. */
   private <T> Optional<T> ifAnswerable(Supplier<T> question) {
-    while (true) {
-      try {
-        return Optional.of(question.get());
-      } catch (UnanswerableException notYet) {
-        UnanswerableException refusal = notYet.read().orElse(null);
-        if (refusal != null) {
-          passOver(refusal);
-          return Optional.empty();
-        }
-      }
+    try {
+      return Optional.of(afterReads(question));
+    } catch (UnanswerableException refusal) {
+      passOver(refusal);
+      return Optional.empty();
     }
   }
 
   private void passOver(UnanswerableException refusal) {
     if (refusal.why() != UnanswerableException.Why.CATCHING_UP && warnedOf.add(refusal.why())) {
-      LOG.warn("Some steps are left as they are, or left out: {}", refusal.getMessage());
+      LOG.warn("Some steps cannot be added up again, or are left out: {}", refusal.getMessage());
     }
   }
 }

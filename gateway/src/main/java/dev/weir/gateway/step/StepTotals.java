@@ -94,7 +94,7 @@ public final class StepTotals {
     return digest;
   }
 
-  private static long digestOf(GroupTotal total) {
+  static long digestOf(GroupTotal total) {
     return digestOf(List.of(total.group(), total.bounds(), total.basis(), total.reasons()));
   }
 

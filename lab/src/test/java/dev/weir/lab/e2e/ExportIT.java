@@ -9,6 +9,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,6 +142,28 @@ class ExportIT {
           site.start(
               "export", "--namespace", site.topics().namespace(), "--step=1h", "--into", topic),
           "has records other than");
+    }
+  }
+
+  @Test
+  void anExportByStepRefusesTheTopicOfAnotherJob() throws Exception {
+    try (Site site = new Site(folder, "30s", BY_CAMPAIGN);
+        Site other = new Site(Files.createDirectory(folder.resolve("other")), "30s", BY_CAMPAIGN)) {
+      String topic = site.topics().namespace() + ".rows.pacing.6s";
+      for (Site each : List.of(site, other)) {
+        each.createInput(1, "LogAppendTime");
+        each.startNode("--roles=reader,merger");
+      }
+      site.awaitWindows(windows -> !windows.isEmpty());
+      ChildProcess first = export(site, "--step", "6s");
+      await().atMost(Site.PATIENCE).until(() -> first.output().contains("Wrote"));
+      first.kill();
+      other.awaitWindows(windows -> !windows.isEmpty());
+
+      MistakesIT.assertExplained(
+          other.start(
+              "export", "--namespace", other.topics().namespace(), "--step=6s", "--into", topic),
+          "has the totals of another job");
     }
   }
 
