@@ -126,6 +126,7 @@ public record Result(
     }
     long read = job.sourcesOf(query);
     InputCounts own = InputCounts.total(bySource, read);
+    InvalidEvents others = InputCounts.total(bySource, ~read).invalid().orElse(InvalidEvents.NONE);
     return new Result(
         windowMs,
         shard,
@@ -134,7 +135,7 @@ public record Result(
         own.skipped().events(),
         own.missing(),
         own.unread(),
-        invalid,
+        invalid.without(others.tombstones(), others.furtherItems()),
         answers,
         edges.seenBy(read),
         stragglers,
@@ -155,8 +156,10 @@ public record Result(
     Map<String, SubsetCounts> counts = new TreeMap<>();
     for (SourceSubset subset : bySource.isEmpty() ? List.<SourceSubset>of() : subsets) {
       InputCounts own = InputCounts.total(bySource, subset.sources());
-      long invalidOnes = own.invalid().orElse(invalid).of(query).rounded();
-      counts.put(subset.name(), new SubsetCounts(own.events(), invalidOnes, 0, 0));
+      long held = own.invalid().orElse(InvalidEvents.NONE).eventsIn(own.events());
+      InvalidEvents.Count count = own.invalid().orElse(invalid).of(query);
+      long invalidOnes = Math.max(0, count.rounded() - count.unselected());
+      counts.put(subset.name(), new SubsetCounts(held, invalidOnes, 0, 0));
     }
     return counts;
   }

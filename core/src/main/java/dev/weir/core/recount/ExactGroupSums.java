@@ -17,6 +17,7 @@ import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.scan.Selection;
 import dev.weir.core.scan.WhereStage;
 import dev.weir.core.sketch.Sketch;
@@ -241,7 +242,11 @@ final class ExactGroupSums {
 
   /** See {@link ExactTotals#addSums}. */
   void addSums(
-      List<String> group, List<Aggregate> sums, double[] units, Map<Aggregate, Sketch> sketches) {
+      List<String> group,
+      List<Aggregate> sums,
+      double[] units,
+      Map<Aggregate, Sketch> sketches,
+      RecordLimits limits) {
     event.setGroup(compiled.job().fields(), query.groupBy(), group);
     spelled.clear();
     spellGroupKey(event, 0);
@@ -251,7 +256,7 @@ final class ExactGroupSums {
     countUsed(
         key,
         IntStream.range(0, units.length)
-            .mapToLong(i -> compiled.job().fewestEvents(sums.get(i), units[i]))
+            .mapToLong(i -> limits.fewestEvents(sums.get(i), units[i]))
             .max()
             .orElse(0));
     for (int i = 0; i < units.length; i++) {

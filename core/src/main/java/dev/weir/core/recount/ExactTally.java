@@ -1,13 +1,12 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.InvalidEventOwner;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.SubsetCounts;
+import dev.weir.core.job.RecordLimits;
 import dev.weir.core.recount.ExactTotals.Classifier;
 import dev.weir.core.sample.UnusedByGroup;
 import dev.weir.core.scan.ColumnBlock;
@@ -23,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -50,9 +48,14 @@ final class ExactTally {
   private final long[] classOfRow = new long[EventColumns.MOST_ROWS];
   private final boolean[] isRowUsed = new boolean[EventColumns.MOST_ROWS];
 
-  private long lastUsedOffset = -1;
+  final RecordLimits limits;
 
+  /** In records. */
   long events;
+
+  /** The events that those held besides their first. */
+  long furtherItems;
+
   long invalid;
 
   /** The invalid events that may pass the query's WHERE. */
@@ -69,6 +72,7 @@ final class ExactTally {
     this.classifier = classifier;
     this.compiled = compiled;
     this.query = query;
+    limits = RecordLimits.of(compiled.job(), query);
     rule = compiled.validity().ruleOf(query);
     stages =
         new ValidityStage(rule).into(new WhereStage(compiled.job(), query.where()).into(this::sum));
@@ -92,6 +96,7 @@ final class ExactTally {
     ColumnBlock block = everyRow.block();
     int records = block.records() - block.laterItems();
     events += records;
+    furtherItems += block.records() - records;
     bySource.addRead(records);
     if (classifier != Classifier.ALL_ALIKE) {
       nearby.beginPane(block.paneStartMs());
@@ -125,27 +130,15 @@ final class ExactTally {
     boolean isValid = block.verdict(rule, row) == Verdict.ITSELF;
     if (block.isRejoined(row)) {
       classOfRow[row] = Classifier.LEFT_OUT;
-      isRowUsed[row] = isValid && count(EventTiming.LATE, block, row);
+      isRowUsed[row] = isValid && count(EventTiming.LATE);
     } else {
       classOfRow[row] = classifier.classOf(paneMs, event);
-      isRowUsed[row] =
-          isValid && count(classifier.timingOf(paneMs, event, block.stampMs(row)), block, row);
+      isRowUsed[row] = isValid && count(classifier.timingOf(paneMs, event, block.stampMs(row)));
     }
   }
 
-  /**
-   * Counts the valid event in hand, and says whether it is in all of its windows. What is lacking
-   * may be a whole record, so it is set against records, and only a record's first used item
-   * counts.
-   */
-  private boolean count(EventTiming timing, ColumnBlock block, int row) {
-    if (timing == EventTiming.COUNTED) {
-      boolean isSameRecord = block.item(row) > 0 && block.offset(row) == lastUsedOffset;
-      lastUsedOffset = block.offset(row);
-      if (isSameRecord) {
-        return false;
-      }
-    }
+  /** Counts the valid event in hand, and says whether it is in all of its windows. */
+  private boolean count(EventTiming timing) {
     eventsByTiming[TIMINGS.indexOf(timing)]++;
     bySource.add(timing, event);
     nearby.add(timing);
@@ -156,6 +149,8 @@ final class ExactTally {
   }
 
   private void countInvalid(ColumnBlock block, int row) {
+    int weight = block.weight(row);
+    furtherItems += weight - 1;
     if (block.isRejoined(row)) {
       eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)]++; // Its table's row then is unknown.
       return;
@@ -171,17 +166,17 @@ final class ExactTally {
     if (timing == InvalidTiming.ELSEWHERE) {
       return;
     }
-    invalid++;
+    invalid += weight;
     owner.take(event, keyed ? keyFields : null);
     if (owner.mayBeSelected()) {
-      bySource.addInvalid(timing);
+      bySource.addInvalid(timing, weight);
       if (timing == InvalidTiming.OWN) {
-        ownInvalid++;
+        ownInvalid += weight;
       } else {
-        nearby.addJunk();
+        nearby.addJunk(weight);
       }
       if (owner.hasGroup()) {
-        byGroup.add(owner.group(), new UnusedByGroup.Counts(1, 0, 0));
+        byGroup.add(owner.group(), new UnusedByGroup.Counts(weight, 0, 0));
       }
     }
     owner.release();
@@ -193,28 +188,28 @@ final class ExactTally {
 
   /** See {@link ExactTotals#countEvents}. */
   void countEvents(
-      long all,
-      long counted,
+      long records,
       long invalidOnes,
-      long late,
-      ToLongFunction<Aggregate> fewestEvents,
-      Function<String, SubsetCounts> ofSubset) {
-    events += all;
+      LackingEvents ofQuery,
+      Function<String, LackingEvents> ofSubset) {
+    events += records;
+    furtherItems +=
+        limits.mostItems() == 1 ? 0 : Math.max(0, ofQuery.used() + invalidOnes - records);
     invalid += invalidOnes;
-    ownInvalid += invalidOnes;
-    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += counted;
-    eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += late;
-    bySource.addCounted(ofSubset, fewestEvents, counted + invalidOnes + late >= all);
+    ownInvalid += ofQuery.invalid();
+    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += ofQuery.used();
+    eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += ofQuery.late();
+    bySource.addCounted(ofSubset, limits.mostItems());
   }
 
-  void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held, long unselected) {
+  void countOwners(UnusedByGroup unused, UnaryOperator<List<String>> held) {
     unused.listed().forEach((group, its) -> byGroup.add(held.apply(group), its));
     byGroup.addToAny(unused.unlistedOfOne());
-    ownInvalid -= unselected;
   }
 
   void absorb(ExactTally other) {
     events += other.events;
+    furtherItems += other.furtherItems;
     invalid += other.invalid;
     ownInvalid += other.ownInvalid;
     nearby.absorb(other.nearby);

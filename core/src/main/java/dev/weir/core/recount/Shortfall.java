@@ -47,10 +47,4 @@ public record Shortfall(
   String inRefusal() {
     return (explanation + " " + remedy).strip();
   }
-
-  double shareOf(long all) {
-    return events == UNKNOWN
-        ? Double.POSITIVE_INFINITY
-        : events / Math.max(1.0, (double) Math.max(all, events));
-  }
 }
