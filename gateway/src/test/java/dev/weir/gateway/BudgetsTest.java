@@ -343,9 +343,12 @@ class BudgetsTest {
     assertThat(job.served.get(DAILY + "?format=currency_csv&campaign_id=nearly").text().lines())
         .containsExactly(
             "campaign_id,period_start,period_end,to,limit_currency,spent_currency,spent_currency_low,"
-                + "spent_currency_high,left_currency,rate_currency_per_second,projected_currency,runs_out_at,safe,reasons",
+                + "spent_currency_high,left_currency,rate_currency_per_second,projected_currency,runs_out_at,safe,reasons,clipped",
             "\"nearly\",2027-01-15T00:00:00Z,2027-01-16T00:00:00Z,2027-01-15T08:00:10Z,0.001,0.0009,"
-                + "0.0009,0.0009,0.0001,0.00009,5.184,2027-01-15T08:00:11.111Z,true,");
+                + "0.0009,0.0009,0.0001,0.00009,5.184,2027-01-15T08:00:11.111Z,true,,true");
+    assertThat(job.served.get(Served.PACING + "metrics?campaign_id=nearly").text())
+        .contains(
+            "weir_budget_clipped{query=\"pacing\",budget=\"daily\",campaign_id=\"nearly\"} 1");
   }
 
   @ParameterizedTest

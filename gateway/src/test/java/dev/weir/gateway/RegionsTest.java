@@ -300,6 +300,30 @@ class RegionsTest {
   }
 
   @Test
+  void regionsMayGiveEverySourcesTopicANameOfTheirOwn() throws Exception {
+    String file =
+        """
+        sources:
+          wins: {topic: HERE.wins, fields: {c: {type: text}}}
+          clicks: {topic: HERE.clicks, fields: {c: {type: text}}}
+        queries:
+          pacing: {sql: "SELECT c, COUNT(*) AS spend FROM clicks GROUP BY TUMBLE(INTERVAL '10' SECOND), c"}
+        """;
+    Budgeted east = region(START, any -> file.replace("HERE", "east"));
+    Budgeted west = region(START, any -> file.replace("HERE", "west"));
+    Budgeted ofWins = region(START, any -> file.replace("FROM clicks", "FROM wins"));
+    for (Budgeted region : List.of(east, west, ofWins)) {
+      region.served.add(
+          region.log.window(0, 0).row(Map.of("c", "a"), Map.of("spend", exact(2))).commit());
+    }
+
+    name(east, "west=" + urlOf(west));
+    assertThat(spend(ask(east, ALL))).isEqualTo("4 4 4");
+    name(east, "other=" + urlOf(ofWins));
+    assertThat(east.served.get(ALL).text()).contains("in another way");
+  }
+
+  @Test
   void aPeerJudgesTheCallersTokenItself(@TempDir Path folder) throws Exception {
     var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,15 @@ import java.util.stream.IntStream;
 public record QueryMeaning(String groups, List<Map.Entry<String, String>> measures) {
 
   public static QueryMeaning of(Job job, Query query) {
+    return of(job, query, job.topics()::get);
+  }
+
+  /** The same for comparing jobs in different clusters, where topics may have other names. */
+  public static QueryMeaning inAnyCluster(Job job, Query query) {
+    return of(job, query, source -> source == 0 ? "" : job.sources().list().get(source).name());
+  }
+
+  private static QueryMeaning of(Job job, Query query, Function<Integer, String> nameOfSource) {
     FieldMeanings meanings = FieldMeanings.in(job, query);
     List<Field> named = job.groupFields(query);
     String groupBy =
@@ -27,8 +37,8 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
             .mapToObj(i -> meanings.of(query.groupBy().get(i)) + " as " + named.get(i).name())
             .collect(joining(", "));
     // A query of a job's first topic keeps its meaning when other sources are added.
-    List<String> topics = meanings.sources().stream().map(job.topics()::get).toList();
-    String from = topics.equals(List.of(job.topic())) ? "" : " from " + topics;
+    List<String> topics = meanings.sources().stream().map(nameOfSource).toList();
+    String from = topics.equals(List.of(nameOfSource.apply(0))) ? "" : " from " + topics;
     String unique = query.unique().map(its -> " unique " + meanings.of(its)).orElse("");
     return new QueryMeaning(
         groupBy + " where " + meanings.of(query.where()) + from + unique + meanings.lists(),

@@ -7,6 +7,7 @@ import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.job.Validity;
+import java.util.Optional;
 
 /**
  * Says what a record counts as, for every way of reading input. One thread owns an instance.
@@ -52,6 +53,17 @@ public final class EventJudge {
   /** False for a record that counts for nothing, and flags nothing. */
   public boolean isEvent(EventBatch.Events at) {
     return !(at.isTombstone() && passesOverTombstones);
+  }
+
+  /**
+   * Whether the record in hand holds any event, valid or not. It decodes none.
+   *
+   * @param splitter empty if each record is one event
+   */
+  public static boolean holdsEvent(EventBatch.Events at, Optional<ItemSplitter> splitter) {
+    return !at.isTombstone()
+        && splitter.stream()
+            .allMatch(its -> its.split(at.buffer(), at.valueStart(), at.valueLength()) > 0);
   }
 
   /** The fields of the event in hand. It is always the same object. */

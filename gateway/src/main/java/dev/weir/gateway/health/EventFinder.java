@@ -4,6 +4,7 @@ import dev.weir.core.job.ItemSplitter;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SourceJobs;
 import dev.weir.core.scan.EventBatch;
+import dev.weir.core.scan.EventJudge;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.BlockingBatchFetcher;
@@ -121,11 +122,7 @@ final class EventFinder implements AutoCloseable {
     EventBatch.Events at = batch.open();
     at.limitTimeTo(MOST_MS_OF_A_BATCH);
     while (at.next()) {
-      if (!at.isTombstone()
-          && splitter
-                  .map(its -> its.split(at.buffer(), at.valueStart(), at.valueLength()))
-                  .orElse(1)
-              > 0) {
+      if (EventJudge.holdsEvent(at, splitter)) {
         return true;
       }
     }

@@ -83,7 +83,7 @@ final class BudgetFormat {
     header.add(
         "limit%s,spent%s,spent%s_low,spent%s_high,left%s,rate%s_per_second,projected%s"
             .replace("%s", unit));
-    header.add("runs_out_at,safe,reasons");
+    header.add("runs_out_at,safe,reasons,clipped");
     return new ChunkedBody(CsvFormat.CONTENT_TYPE)
         .then(out -> out.writeRaw(header.toString()))
         .then(
@@ -109,7 +109,8 @@ final class BudgetFormat {
                       row.projected())
                   .forEach(amount -> line.add(CsvFormat.number(amount, isMoney ? 6 : 0)));
               line.add(time(row.runsOutAtMs())).add(Boolean.toString(row.isSafe()));
-              out.writeRaw(line.add(String.join(" ", codesOf(row))).toString());
+              line.add(String.join(" ", codesOf(row)));
+              out.writeRaw(line.add(Boolean.toString(row.spending().clipped())).toString());
             });
   }
 

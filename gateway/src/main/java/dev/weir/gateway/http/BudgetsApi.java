@@ -172,7 +172,7 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
               .among(view.fields())
               .ifPresent(own -> answers.add(answer(view, own, order, alone)));
         } catch (UnanswerableException notYet) {
-          if (notYet.needsRead()) {
+          if (notYet.needsRead() || notYet.why() != UnanswerableException.Why.CATCHING_UP) {
             throw notYet;
           }
         }

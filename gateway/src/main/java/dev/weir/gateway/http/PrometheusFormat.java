@@ -46,6 +46,10 @@ final class PrometheusFormat {
           new BudgetGauge("left", "The limit less the pace", Standing::left),
           new BudgetGauge("safe", "0 if a bot must hold", row -> row.isSafe() ? 1 : 0),
           new BudgetGauge(
+              "clipped",
+              "1 if its period began before the job",
+              row -> row.spending().clipped() ? 1 : 0),
+          new BudgetGauge(
               "runs_out_timestamp_seconds",
               "When it will be spent, at the recent rate",
               row -> row.runsOutAtMs() / 1e3));

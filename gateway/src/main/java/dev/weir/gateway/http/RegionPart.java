@@ -34,7 +34,7 @@ interface RegionPart {
   /** The answer for all regions, given what the others wrote. Silent ones are in the staleness. */
   ChunkedBody plus(List<WireReader> others, Staleness ofAll, boolean alone);
 
-  /** Deadlines, targets, lateness and shards may differ. */
+  /** Deadlines, targets, lateness, shards and the names of topics may differ. */
   static String meaningOf(Job job, Query query) {
     List<Measure> given = query.columns().stream().flatMap(it -> it.measure().stream()).toList();
     String clock =
@@ -44,7 +44,7 @@ interface RegionPart {
             .map(how -> QueryMeaning.clockOf(job, how))
             .orElse("");
     return List.of(
-            QueryMeaning.of(job, query.stated().withMeasures(given)),
+            QueryMeaning.inAnyCluster(job, query.stated().withMeasures(given)),
             ResultSchedule.of(job, query).windows(),
             clock,
             query.stated().confidence())
