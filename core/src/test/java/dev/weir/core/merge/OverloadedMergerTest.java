@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader gets a partial of many groups each second. Its clock moves by what each step costs. */
 class OverloadedMergerTest {
@@ -36,6 +37,7 @@ class OverloadedMergerTest {
   private long nowMs = window(0);
   private long addingMs = 100;
   private long writingMs = 100;
+  private long replicatingMs = PARTIAL_MS;
 
   @BeforeAll
   static void readSomeEvents() {
@@ -77,6 +79,13 @@ class OverloadedMergerTest {
   }
 
   @Test
+  void oneThatIsBehindOnlyBecauseKafkaIsSlowLeavesNothingOut() {
+    replicatingMs = 2 * PARTIAL_MS;
+
+    assertThat(publish(12).subList(2, 12)).allMatch(each -> each.missing() == 0);
+  }
+
+  @Test
   void oneThatWaitsForAllFallsBehindInstead() {
     replica = replica(true, Integer.MAX_VALUE);
     addingMs = 2 * PARTIAL_MS;
@@ -105,6 +114,18 @@ class OverloadedMergerTest {
     assertThat(publish(2)).noneMatch(Published::isLate);
   }
 
+  /** Its rows say whether it is late, and leave before the write's length is known. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-39, a result that turns late while it is written is written twice",
+      withExceptions = AssertionError.class)
+  void theFirstResultBehindASuddenDelayIsWrittenOnce() {
+    publish(2);
+    writingMs = 1600;
+
+    assertThat(publish(1)).extracting(Published::writes).containsExactly(1);
+  }
+
   @Test
   void aLongWriteIsNotTakenForASlowLog() {
     publish(1);
@@ -130,12 +151,21 @@ class OverloadedMergerTest {
     private long delivered;
     private long claims;
     private int writes;
+    private long waitedMs;
+
+    @Override
+    public long waitedMs() {
+      return waitedMs;
+    }
 
     @Override
     public void poll(long timeoutMs, Listener listener) {
-      long savedMs = window(0) + (delivered + 1) * PARTIAL_MS + READER_LAG_MS;
-      nowMs = Math.max(nowMs, Math.min(savedMs, nowMs + Math.max(1, timeoutMs)));
-      listener.heartbeat(new Heartbeat("me", true, Math.min(nowMs, savedMs)));
+      long sentMs = window(0) + (delivered + 1) * PARTIAL_MS + READER_LAG_MS;
+      long savedMs = sentMs + delivered * (replicatingMs - PARTIAL_MS);
+      long waitMs = Math.max(0, Math.min(savedMs - nowMs, Math.max(1, timeoutMs)));
+      nowMs += waitMs;
+      waitedMs += waitMs;
+      listener.heartbeat(new Heartbeat("me", true, Math.min(nowMs, sentMs)));
       if (savedMs <= nowMs) {
         long held = replica.bytesHeld();
         listener.partial(Optional.of(nextPartial()), delivered++);

@@ -17,6 +17,7 @@ import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.Ledger;
 import dev.weir.engine.failover.Ledger.CopyFinder;
 import dev.weir.engine.failover.TransactionalId;
+import dev.weir.engine.failover.WritePatience;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;

@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.ProducerKind;
+import dev.weir.kafka.produce.Producers;
 import java.time.Duration;
-import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -21,14 +22,7 @@ public record ProvenEnd(TopicPartition partition, long offset) {
   /** Every reader of the job's topics passes over it. */
   private static final byte[] PROBE = "{\"probe\":true}".getBytes(UTF_8);
 
-  private static final Map<String, Object> SETTINGS =
-      Map.of(
-          "acks", "all",
-          "enable.idempotence", false,
-          "linger.ms", 0,
-          "request.timeout.ms", 3000,
-          "delivery.timeout.ms", 6000,
-          "max.block.ms", 6000);
+  private static final ProducerKind PRODUCER = ProducerKind.prompt(Duration.ofSeconds(6));
 
   /** Writes a record there, and throws a KafkaException if it cannot. */
   public static ProvenEnd of(KafkaSettings kafka, TopicPartition partition) {
@@ -41,7 +35,7 @@ public record ProvenEnd(TopicPartition partition, long offset) {
   }
 
   private static ProvenEnd of(KafkaSettings kafka, TopicPartition partition, byte[] key) {
-    Producer<byte[], byte[]> producer = kafka.producer(SETTINGS);
+    Producer<byte[], byte[]> producer = Producers.open(kafka, PRODUCER);
     try {
       return of(producer, partition, key);
     } finally {
