@@ -24,6 +24,12 @@ public record InputGaps(Set<InputLoss> losses, List<InputDoubt> doubts) {
         && losses.stream().noneMatch(loss -> loss.touches(startMs, endMs, true));
   }
 
+  /** Whether a published window's input is lost or in doubt. */
+  public boolean spoils(long startMs, long endMs) {
+    return isInDoubt(startMs, endMs)
+        || losses.stream().anyMatch(loss -> loss.touches(startMs, endMs, true));
+  }
+
   public boolean isInDoubt(long startMs, long endMs) {
     return doubts.stream().anyMatch(doubt -> doubt.touches(startMs, endMs));
   }

@@ -124,6 +124,10 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
 
   /** Where each stream's rows begin, and then where the last one's end. */
   int[] streamStarts(int mostBytes) {
+    return streamStarts(mostBytes, MOST_ROWS);
+  }
+
+  private int[] streamStarts(int mostBytes, int mostRows) {
     GroupNames names = published.columns.names();
     int bytesPerRow =
         heading.groupFields.stream()
@@ -135,7 +139,7 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
         IntStream.range(0, heading.measures.size()).anyMatch(betweenCuts().columns::hasSketches);
     IntStream.Builder starts = IntStream.builder().add(0);
     for (int from = 0, to = 0; from < size(); from = to) {
-      int limit = Math.min(size(), from + MOST_ROWS);
+      int limit = Math.min(size(), from + mostRows);
       for (long bytes = 0; to < limit; to++) {
         bytes += bytesPerRow + names.length(to) + (hasSketches ? sketchBytes(to) : 0);
         if (bytes > mostBytes && to > from) {
@@ -149,8 +153,13 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
 
   /** As Arrow streams. There is none if it has no rows. */
   public List<byte[]> toArrow() {
+    return toArrow(MOST_ROWS);
+  }
+
+  /** The same, with at most so many rows in a stream. */
+  public List<byte[]> toArrow(int mostRows) {
     var encoder = new BlockEncoder(this);
-    int[] starts = streamStarts(MOST_BYTES);
+    int[] starts = streamStarts(MOST_BYTES, Math.min(MOST_ROWS, mostRows));
     return IntStream.range(1, starts.length)
         .mapToObj(next -> encoder.encode(starts[next - 1], starts[next]).toBytes())
         .toList();

@@ -117,10 +117,15 @@ public final class ReceiptWriter implements AutoCloseable {
     return fate;
   }
 
-  /** Waits until all that it was given has been acknowledged. */
-  public void flush() {
+  /** Waits until what it has been given so far is acknowledged, or has failed. More may follow. */
+  public void awaitSent() {
     results.finish();
     writer.flush();
+  }
+
+  /** Waits until all that it was given has been acknowledged. */
+  public void flush() {
+    awaitSent();
     results.last().ifPresent(KafkaFutures::await);
     sent.forEach(each -> KafkaFutures.await(each.record));
     batchSize.acknowledged();

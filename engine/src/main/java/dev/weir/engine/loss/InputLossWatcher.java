@@ -70,6 +70,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private long suspectedNs;
   private Optional<InputDoubt> coming = Optional.empty();
 
+  /** When the last look began that compared every partition. */
+  private volatile OptionalLong comparedNs = OptionalLong.empty();
+
   /** Empty while the node has had no shard. */
   private volatile OptionalLong neededSinceNs = OptionalLong.empty();
 
@@ -124,6 +127,14 @@ public final class InputLossWatcher implements WorkerThread.Task {
     return gaps;
   }
 
+  /**
+   * Whether it has compared every partition with its known end since a {@link System#nanoTime}, so
+   * that its gaps allow for any change of leader before then. For any thread.
+   */
+  public boolean hasComparedSince(long timeNs) {
+    return comparedNs.stream().anyMatch(beganNs -> beganNs - timeNs >= 0);
+  }
+
   /** Only what the topic of ends holds. For any thread. */
   public InputGaps recorded() {
     return recorded;
@@ -172,8 +183,12 @@ public final class InputLossWatcher implements WorkerThread.Task {
   }
 
   private void look() {
+    long beganNs = System.nanoTime();
     Finding finding = detector.look(topic);
     suspect(finding);
+    if (finding.isComplete() && finding.loss().isEmpty()) {
+      comparedNs = OptionalLong.of(beganNs);
+    }
     hasLooked |= finding.isComplete() && finding.loss().isEmpty() && !awaitsFirstEnds(finding);
     if (finding.ends().byPartition().isEmpty() || !isSameKafka()) {
       return;

@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.Merger;
@@ -19,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A node's merger role: two threads for each shard of which it has a replica. For any thread. */
 public final class MergerReplicas implements AutoCloseable {
@@ -180,10 +182,29 @@ public final class MergerReplicas implements AutoCloseable {
    * blocks.
    */
   public Optional<InputGaps> inputGaps() {
-    return lossWatchers.stream()
-        .map(watcher -> new InputGaps(watcher.recorded().losses(), watcher.gaps().doubts()))
-        .reduce(InputGaps::plus)
-        .filter(any -> lossWatchers.stream().allMatch(InputLossWatcher::hasLooked));
+    return inputGaps(Sources.ALL);
+  }
+
+  /** The same for a set of sources. */
+  public Optional<InputGaps> inputGaps(long sources) {
+    boolean isWatching = !lossWatchers.isEmpty();
+    InputGaps gaps =
+        watchersOf(sources)
+            .map(watcher -> new InputGaps(watcher.recorded().losses(), watcher.gaps().doubts()))
+            .reduce(InputGaps.NONE, InputGaps::plus);
+    return Optional.of(gaps)
+        .filter(any -> isWatching && watchersOf(sources).allMatch(InputLossWatcher::hasLooked));
+  }
+
+  /** As {@link InputLossWatcher#hasComparedSince}, for a set of sources. */
+  public boolean hasComparedSince(long timeNs, long sources) {
+    return !lossWatchers.isEmpty()
+        && watchersOf(sources).allMatch(watcher -> watcher.hasComparedSince(timeNs));
+  }
+
+  private Stream<InputLossWatcher> watchersOf(long sources) {
+    List<InputLossWatcher> all = lossWatchers;
+    return IntStream.range(0, all.size()).filter(s -> Sources.has(sources, s)).mapToObj(all::get);
   }
 
   private InputTransactionWatcher transactions() {

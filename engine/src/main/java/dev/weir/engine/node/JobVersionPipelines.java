@@ -22,12 +22,12 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -67,7 +67,7 @@ final class JobVersionPipelines implements WorkerThread.Task, UniquePublisher.Ho
   private final ReaderCpuBudget cpu;
   private final GroupMembership.Offer offer;
   private final CompletableFuture<Void> available = new CompletableFuture<>();
-  private final Set<Integer> seenFinished = new HashSet<>();
+  private final Set<Integer> seenFinished = ConcurrentHashMap.newKeySet();
   private final RecountThreads recounts;
   private final ComposerThreads composers;
 
@@ -146,8 +146,13 @@ final class JobVersionPipelines implements WorkerThread.Task, UniquePublisher.Ho
   }
 
   @Override
-  public Optional<InputGaps> inputGaps() {
-    return current().replicas().inputGaps();
+  public Optional<InputGaps> inputGaps(long sources) {
+    return current().replicas().inputGaps(sources);
+  }
+
+  @Override
+  public boolean hasComparedSince(long timeNs, long sources) {
+    return current().replicas().hasComparedSince(timeNs, sources);
   }
 
   @Override
@@ -156,8 +161,13 @@ final class JobVersionPipelines implements WorkerThread.Task, UniquePublisher.Ho
         .filter(pipeline -> pipeline.context().manifest().jobVersion() == version.jobVersion())
         .mapToLong(JobVersionPipeline::settledBeforeMs)
         .findAny()
-        .orElseGet(
-            () -> node.history().get().unfinished().contains(version) ? 0 : JobHistory.OPEN_END);
+        .orElseGet(() -> isFinished(version) ? JobHistory.OPEN_END : 0);
+  }
+
+  /** The record that says so may have been lost. */
+  private boolean isFinished(JobManifest version) {
+    return seenFinished.contains(version.jobVersion())
+        || !node.history().get().unfinished().contains(version);
   }
 
   /** For any thread. */

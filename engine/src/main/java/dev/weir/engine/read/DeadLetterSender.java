@@ -3,6 +3,8 @@ package dev.weir.engine.read;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SourceJobs;
+import dev.weir.core.job.Sources;
+import dev.weir.core.job.Validity;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.scan.EventBatch;
 import dev.weir.engine.Metric;
@@ -22,7 +24,7 @@ import org.apache.kafka.common.TopicPartition;
  * each second. The events themselves stay in the input log. A letter may be lost, since the result
  * is flagged regardless. Keys that contradict their values get letters too, from a small sample.
  */
-final class DeadLetterSender implements BatchScanner.Rejects {
+public final class DeadLetterSender implements BatchScanner.Rejects {
 
   private static final int PER_SECOND = 20;
 
@@ -34,6 +36,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   private record Letter(String topic, int partition, long offset, String reason, String value) {}
 
   private final NodeContext context;
+  private final Job job;
   private final Decoder decoder;
   private final Counter invalid;
   private final BestEffortSender sender;
@@ -44,15 +47,46 @@ final class DeadLetterSender implements BatchScanner.Rejects {
 
   /** The decoder is the one that finds the reader thread's invalid events. */
   DeadLetterSender(NodeContext context, Decoder decoder) {
+    this(context, context.compiled().job(), decoder);
+  }
+
+  private DeadLetterSender(NodeContext context, Job job, Decoder decoder) {
     this.context = context;
+    this.job = job;
     this.decoder = decoder;
-    Job job = context.compiled().job();
     keysBySource =
         IntStream.range(0, job.sources().count())
             .mapToObj(source -> new KeyCheck(SourceJobs.of(job, source)))
             .toList();
     sender = new BestEffortSender(context.bulkProducer(), "dead-letters");
     invalid = Metric.EVENTS_INVALID.counter(context.meters());
+  }
+
+  /**
+   * One for a pass over a version's queries of low priority. It leaves out the events that readers
+   * have found invalid, who judge only the sources and fields of the other queries.
+   */
+  public static BatchScanner.Rejects ofLowPriority(NodeContext context, Job job, Decoder decoder) {
+    var sender = new DeadLetterSender(context, job, decoder);
+    Job live = job.live();
+    var judged = new Validity(live);
+    long readLive = live.queries().stream().mapToLong(live::sourcesOf).reduce(0, (a, b) -> a | b);
+    List<List<String>> unjudgedBySource =
+        IntStream.range(0, job.sources().count())
+            .mapToObj(
+                source ->
+                    IntStream.range(0, job.fields().size())
+                        .filter(field -> !judged.isRead(field, source))
+                        .mapToObj(field -> job.fields().get(field).name())
+                        .toList())
+            .toList();
+    return (partition, offset, reason) -> {
+      int source = job.sourceOf(partition);
+      if (!Sources.has(readLive, source)
+          || unjudgedBySource.get(source).stream().anyMatch(reason::contains)) {
+        sender.invalid(partition, offset, reason);
+      }
+    };
   }
 
   @Override
@@ -94,7 +128,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   }
 
   private void send(int partition, long offset, String reason, String value) {
-    TopicPartition in = context.numbering().at(context.compiled().job(), partition);
+    TopicPartition in = context.numbering().at(job, partition);
     Letter letter = new Letter(in.topic(), in.partition(), offset, reason, value);
     sender.offer(
         new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));

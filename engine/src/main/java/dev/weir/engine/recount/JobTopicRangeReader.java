@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -45,6 +46,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
 public final class JobTopicRangeReader implements AutoCloseable {
@@ -77,7 +79,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** The offset after the last record, even if its transaction is still open. */
-  long end(TopicPartition partition) {
+  public long end(TopicPartition partition) {
     return offset(partition, OffsetSpec.latest());
   }
 
@@ -205,7 +207,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Hands over every record of a loss or of stragglers. */
-  void findings(TopicNames topics, Consumer<ConsumerRecord<byte[], byte[]>> receiver) {
+  public void findings(TopicNames topics, Consumer<ConsumerRecord<byte[], byte[]>> receiver) {
     var partition = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
     read(
         partition,
@@ -291,7 +293,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Reads what a merger may have written about the window that ends at a time, and later ones. */
-  void readSince(
+  public void readSince(
       TopicPartition partition,
       long windowEndMs,
       Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
@@ -333,6 +335,18 @@ public final class JobTopicRangeReader implements AutoCloseable {
               .formatted(topic.name()));
     }
     return Math.max(topic.partitions().size(), proven.partitions());
+  }
+
+  /** Whether the topics of all its sources exist. */
+  public boolean hasTopicsOf(Job job) {
+    try {
+      IntStream.range(0, job.sources().count())
+          .filter(source -> Sources.has(sources, source))
+          .forEach(source -> describe(job.topics().get(source)));
+      return true;
+    } catch (UnknownTopicOrPartitionException deleted) {
+      return false;
+    }
   }
 
   public TopicDescription describe(String topic) {

@@ -26,6 +26,7 @@ public final class SpooledAnswer {
   private int rows;
   private boolean late;
   private long duplicates;
+  private int rowsInAPart = Integer.MAX_VALUE;
 
   public SpooledAnswer(Job job, int shards, Result result, RecordSpool spool) {
     this.job = job;
@@ -41,13 +42,19 @@ public final class SpooledAnswer {
     return this;
   }
 
+  /** Makes each of its records hold at most so many rows. */
+  public SpooledAnswer inPartsOf(int mostRows) {
+    rowsInAPart = mostRows;
+    return this;
+  }
+
   /** Takes an exact answer for some more groups. False if a row is too long to be sent. */
   public boolean add(Result.Answer part) {
     ResultBlock block = ResultParts.exactRows(job, result, part, late);
     if (hasTooLongARow(block)) {
       return false;
     }
-    parts.add(spool.add(block.toArrow()));
+    parts.add(spool.add(block.toArrow(rowsInAPart)));
     lastPart = part;
     rows += block.size();
     return true;

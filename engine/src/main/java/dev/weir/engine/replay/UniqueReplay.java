@@ -14,6 +14,7 @@ import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.engine.read.SourcesInput;
 import dev.weir.engine.recount.RecordSpool;
+import dev.weir.engine.unique.Lane;
 import dev.weir.engine.unique.UniqueDecision;
 import dev.weir.engine.unique.UniqueInput;
 import dev.weir.engine.unique.UniqueWindows;
@@ -22,7 +23,9 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -44,7 +47,7 @@ final class UniqueReplay {
       }
       long firstMs = Math.max(fromMs, version.firstWindowMs());
       long endMs = Math.min(toMs, history.endMs(version));
-      NavigableMap<Long, UniqueDecision> decided = new TreeMap<>();
+      Map<Optional<Lane>, NavigableMap<Long, UniqueDecision>> byLane = new LinkedHashMap<>();
       var topics = new TopicNames(history.outline(version).namespace());
       try (var decisions = new DecisionsTopicReader(kafka, topics)) {
         decisions.read(
@@ -54,11 +57,13 @@ final class UniqueReplay {
             bytes ->
                 UniqueDecision.parse(bytes)
                     .filter(its -> its.windowMs() >= firstMs && its.windowMs() < endMs)
-                    .ifPresent(its -> decided.put(its.windowMs(), its)));
+                    .ifPresent(
+                        its ->
+                            byLane
+                                .computeIfAbsent(its.lane(), any -> new TreeMap<>())
+                                .put(its.windowMs(), its)));
       }
-      if (!decided.isEmpty()) {
-        run(kafka, history, version, decided, listener);
-      }
+      byLane.values().forEach(decided -> run(kafka, history, version, decided, listener));
     }
   }
 
@@ -79,8 +84,8 @@ final class UniqueReplay {
             UniqueInput input =
                 UniqueInput.ofCommand(
                     new UniqueInput.Setup(kafka, admin, history, source, Optional.empty()))) {
-          List<Query> queries = history.job(version).deferredQueries();
-          List<UniqueWindows> byQuery = UniqueWindows.of(input, version);
+          List<Query> queries = decided.firstEntry().getValue().queriesIn(history.job(version));
+          List<UniqueWindows> byQuery = UniqueWindows.of(input, version, queries);
           try {
             for (UniqueDecision decision : decided.values()) {
               for (int index = 0; index < queries.size(); index++) {

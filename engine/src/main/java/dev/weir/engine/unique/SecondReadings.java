@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -14,11 +16,11 @@ import java.util.stream.Stream;
  * The published windows that are to be read again, in order: for a recount, since some input could
  * not be read or was in doubt, or for a correction, since stragglers came. Immutable.
  */
-public record SecondReadings(List<Run> runs) {
+record SecondReadings(List<Run> runs) {
   static final SecondReadings NONE = new SecondReadings(List.of());
 
-  /** It is saved with every result. Any older run stays as it was published. */
-  private static final int MOST_RUNS = 100;
+  /** It is saved with every result, so it must stay small. */
+  static final int MOST_RUNS = 100;
 
   /** The windows of one length that start in [fromMs, toMs). */
   record Run(long fromMs, long toMs, long lengthMs, boolean isCorrection) {
@@ -30,13 +32,31 @@ public record SecondReadings(List<Run> runs) {
       return new Run(Math.max(fromMs, startMs), Math.min(toMs, endMs), lengthMs, isCorrection);
     }
 
+    private boolean overlaps(Run other) {
+      return fromMs < other.toMs && other.fromMs < toMs;
+    }
+
+    private Run through(Run later) {
+      return new Run(fromMs, later.toMs, lengthMs, isCorrection && later.isCorrection);
+    }
+
     private void write(WireWriter out) {
       out.number(fromMs).number(toMs).number(lengthMs).flag(isCorrection);
     }
   }
 
-  /** A window that it has already is then owed as this says. */
+  /** A window that is owed both stays owed a recount, which takes in its stragglers too. */
   SecondReadings plus(Run added) {
+    SecondReadings all = replacing(added);
+    for (Run own : runs) {
+      if (added.isCorrection && !own.isCorrection && own.overlaps(added)) {
+        all = all.replacing(own);
+      }
+    }
+    return all;
+  }
+
+  private SecondReadings replacing(Run added) {
     List<Run> joined = new ArrayList<>();
     for (Run next :
         Stream.concat(without(added).runs.stream(), Stream.of(added))
@@ -47,14 +67,39 @@ public record SecondReadings(List<Run> runs) {
           && last.toMs == next.fromMs
           && last.lengthMs == next.lengthMs
           && last.isCorrection == next.isCorrection) {
-        joined.set(
-            joined.size() - 1, new Run(last.fromMs, next.toMs, last.lengthMs, last.isCorrection));
+        joined.set(joined.size() - 1, last.through(next));
       } else {
         joined.add(next);
       }
     }
-    return new SecondReadings(
-        joined.stream().skip(Math.max(0, joined.size() - MOST_RUNS)).toList());
+    return new SecondReadings(List.copyOf(joined));
+  }
+
+  /**
+   * Joins the nearest runs of one version of the job, while there are too many. The windows between
+   * them are then owed a needless reading, which publishes no recount twice.
+   *
+   * @param versionOf gives a number for the version that holds at a time
+   */
+  SecondReadings shortened(LongUnaryOperator versionOf) {
+    List<Run> left = new ArrayList<>(runs);
+    while (left.size() > MOST_RUNS) {
+      Optional<Integer> nearest =
+          IntStream.range(1, left.size())
+              .filter(
+                  i ->
+                      versionOf.applyAsLong(left.get(i - 1).toMs - 1)
+                          == versionOf.applyAsLong(left.get(i).fromMs))
+              .boxed()
+              .min(Comparator.comparingLong(i -> left.get(i).fromMs - left.get(i - 1).toMs));
+      if (nearest.isEmpty()) {
+        break;
+      }
+      int second = nearest.get();
+      Run later = left.remove(second);
+      left.set(second - 1, left.get(second - 1).through(later));
+    }
+    return new SecondReadings(List.copyOf(left));
   }
 
   SecondReadings without(Run done) {

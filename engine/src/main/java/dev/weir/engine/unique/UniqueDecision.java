@@ -1,5 +1,7 @@
 package dev.weir.engine.unique;
 
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -7,15 +9,21 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What was published for one window of the queries that drop copies. Replay is held to it, and the
- * latest says where the next publisher goes on.
+ * What was published for one window of a lane's queries. Replay is held to it, and the latest says
+ * where the next publisher goes on.
  *
- * @param outcomes for each such query, in the job's order
- * @param owed what was then left to be read again
+ * @param lane empty if it is of all the queries of low priority
+ * @param outcomes for each of its {@link #queriesIn queries}
+ * @param positions those of all lanes, with this window
  */
 public record UniqueDecision(
-    long windowMs, long endMs, List<Outcome> outcomes, SecondReadings owed) {
-  private static final int VERSION = 1;
+    long windowMs,
+    long endMs,
+    List<Outcome> outcomes,
+    Optional<Lane> lane,
+    LanePositions positions) {
+  private static final int VERSION_OF_ALL = 1;
+  private static final int VERSION_OF_LANE = 2;
 
   /**
    * How one query's result came out.
@@ -48,19 +56,34 @@ public record UniqueDecision(
     }
   }
 
+  /** Takes the version that held in its window. */
+  public List<Query> queriesIn(Job job) {
+    return lane.map(its -> its.queriesIn(job)).orElseGet(job::deferredQueries);
+  }
+
   byte[] toBytes() {
-    WireWriter out = new WireWriter().number(VERSION).number(windowMs).number(endMs);
-    return owed.write(out.list(outcomes, Outcome::write)).seal();
+    WireWriter out = new WireWriter().number(VERSION_OF_LANE).number(windowMs).number(endMs);
+    lane.orElseThrow().write(out.list(outcomes, Outcome::write));
+    return positions.write(out).seal();
   }
 
   public static Optional<UniqueDecision> parse(byte[] bytes) {
-    return WireReader.parse(
-        bytes,
-        in ->
-            in.number() == VERSION
-                ? in.last(
-                    new UniqueDecision(
-                        in.number(), in.number(), in.list(Outcome::read), SecondReadings.read(in)))
-                : null);
+    return WireReader.parse(bytes, in -> read(in.number(), in));
+  }
+
+  private static UniqueDecision read(long version, WireReader in) {
+    if (version != VERSION_OF_ALL && version != VERSION_OF_LANE) {
+      return null;
+    }
+    long windowMs = in.number();
+    long endMs = in.number();
+    List<Outcome> outcomes = in.list(Outcome::read);
+    Optional<Lane> lane =
+        version == VERSION_OF_LANE ? Optional.of(Lane.read(in)) : Optional.empty();
+    LanePositions positions =
+        lane.isPresent()
+            ? LanePositions.read(in)
+            : LanePositions.allAt(new LanePositions.Position(endMs, SecondReadings.read(in)));
+    return in.last(new UniqueDecision(windowMs, endMs, outcomes, lane, positions));
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.engine.unique;
 
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -7,6 +8,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.Unique;
 import dev.weir.core.loss.InputGaps;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.ids.PagePool;
 import dev.weir.engine.job.JobHistory;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -38,6 +41,7 @@ public final class UniqueInput implements AutoCloseable {
    * @param doubts those that a node knows of, though their topic may have been deleted
    * @param inspected for a reader of windows that may have no result, the losses and doubts that it
    *     has found itself. Any other goes by what nodes have recorded.
+   * @param rejects gives what hears of the invalid events that one decoder of a version finds
    */
   public record Setup(
       KafkaSettings kafka,
@@ -46,7 +50,8 @@ public final class UniqueInput implements AutoCloseable {
       InputSource source,
       Consumer<Runnable> pace,
       Supplier<InputGaps> doubts,
-      Optional<InputGaps> inspected) {
+      Optional<InputGaps> inspected,
+      BiFunction<Job, Decoder, BatchScanner.Rejects> rejects) {
 
     /** For a command, which goes as fast as it can. */
     public Setup(
@@ -55,7 +60,15 @@ public final class UniqueInput implements AutoCloseable {
         JobHistory history,
         InputSource source,
         Optional<InputGaps> inspected) {
-      this(kafka, admin, () -> history, source, Runnable::run, () -> InputGaps.NONE, inspected);
+      this(
+          kafka,
+          admin,
+          () -> history,
+          source,
+          Runnable::run,
+          () -> InputGaps.NONE,
+          inspected,
+          (job, decoder) -> (partition, offset, reason) -> {});
     }
   }
 

@@ -15,20 +15,28 @@ import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.late.ReceiptWriter;
+import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.recount.SpoolSender;
+import dev.weir.engine.unique.LanePositions.Position;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Where the results of queries of low priority are written, in the order of their windows. All who
- * may write them share a transactional id. One thread owns an instance.
+ * Where the results of queries of low priority are written, each lane's in the order of its
+ * windows. All who may write them share a transactional id. For any thread: lanes take turns, so at
+ * most one transaction is open. A write that fails gives up the claim.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any send did.
 final class UniqueResultLog implements AutoCloseable {
@@ -37,23 +45,45 @@ final class UniqueResultLog implements AutoCloseable {
 
   private static final String CLAIM = "unique publisher";
 
+  /** How the write of a window's results ended. */
+  enum Ending {
+    COMMITTED,
+    /** It would have gone on past the next close. */
+    CUT_SHORT,
+    /** Its rows no longer say rightly whether they are late. */
+    TURNED_LATE
+  }
+
+  /** One lane's step from a position to the next, which a commit makes. */
+  record Move(Lane lane, JobManifest version, Position from, Position to) {}
+
   private final NodeContext context;
   private final TopicPartition results;
   private final TopicPartition decisions;
+  private final TopicPartition recounts;
+  private final TopicPartition corrections;
   private final Ledger<UniqueDecision> ledger;
   private final TransactionalId id;
   private final FencedWriter writer;
   private final ReceiptWriter receipts;
+
+  /** Null unless it holds the claim. */
+  private volatile LanePositions positions;
+
+  /** Whether a recount or correction has failed, perhaps for the short timeouts of results. */
+  private boolean needsPatience;
 
   UniqueResultLog(NodeContext context) {
     this.context = context;
     TopicNames topics = context.topics();
     results = new TopicPartition(topics.results(), 0);
     decisions = new TopicPartition(topics.decisions(), 0);
+    recounts = new TopicPartition(topics.recounts(), 0);
+    corrections = new TopicPartition(topics.corrections(), 0);
     String key = new String(TopicNames.uniqueKey(), UTF_8);
     ledger =
         new Ledger<>(
-            new Ledger.Kind<>(CLAIM, key, UniqueDecision::parse, UniqueDecision::endMs),
+            new Ledger.Kind<>(CLAIM, key, UniqueDecision::parse, its -> its.positions().commits()),
             new TopicPartition(topics.recountLedger(), 0),
             context.history().get().first().id(),
             record -> context.history().covering(record).isForeign(record));
@@ -62,19 +92,17 @@ final class UniqueResultLog implements AutoCloseable {
             context.kafka(),
             context.admin(),
             WriterIds.nameOfUniquePublishers(topics),
-            List.of(
-                ledger.partition(), decisions, results, secondOutput(false), secondOutput(true)));
-    writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS);
+            List.of(ledger.partition(), decisions, results, recounts, corrections));
+    writer = new FencedWriter(context.kafka(), id, this::timeouts);
     receipts = new ReceiptWriter(context.kafka(), writer, results, context.clock()::nowMs);
   }
 
-  private TopicPartition secondOutput(boolean isCorrection) {
-    return new TopicPartition(
-        isCorrection ? context.topics().corrections() : context.topics().recounts(), 0);
+  private synchronized WriterTimeouts timeouts() {
+    return needsPatience ? WriterTimeouts.OF_RECOUNTS : WriterTimeouts.OF_RESULTS;
   }
 
   /** Mends what a power cut has left of its transactions, and connects. Call it often. */
-  void keepReady() {
+  synchronized void keepReady() {
     id.keepKnown();
     if (id.isKnown()) {
       writer.prepare(
@@ -82,80 +110,136 @@ final class UniqueResultLog implements AutoCloseable {
     }
   }
 
-  boolean holdsClaim() {
-    return writer.holdsClaim();
+  /** Empty unless it holds the claim. It never waits. */
+  Optional<Position> positionOf(Lane lane) {
+    return Optional.ofNullable(positions).map(all -> all.of(lane));
   }
 
   /**
-   * Fences every earlier writer, and says where the published windows end. Any of the three topics
-   * may have lost its tail, so it asks them all.
-   *
-   * @param firstMs no window before this is owed
+   * Unless it holds the claim, fences every earlier writer and finds where each lane has got to.
+   * Any of the three topics may have lost its tail, so it asks them all. It then writes any receipt
+   * that it still owes.
    */
-  long claim(long firstMs) {
-    writer.claim(ledger.claimRecord(context.node().getBytes(UTF_8)));
-    long endMs = endIn(ledger.partition(), CopyFinder.ofKey(TopicNames.uniqueKey()), firstMs);
-    endMs = endIn(decisions, CopyFinder.ofKey(TopicNames.uniqueKey()), endMs);
-    return endIn(results, CopyFinder.ofHeader(HEADER), endMs);
+  synchronized void lead() {
+    resigningOnFailure(
+        () -> {
+          if (positions == null) {
+            writer.claim(ledger.claimRecord(context.node().getBytes(UTF_8)));
+            CopyFinder byKey = CopyFinder.ofKey(TopicNames.uniqueKey());
+            long firstMs = context.history().get().first().firstWindowMs();
+            var known =
+                new UniqueDecision(
+                    firstMs, firstMs, List.of(), Optional.empty(), LanePositions.START);
+            known = latestIn(ledger.partition(), byKey, known);
+            known = latestIn(decisions, byKey, known);
+            known = latestIn(results, CopyFinder.ofHeader(HEADER), known);
+            context.history().refresh(); // Another node may have heard of a later version.
+            positions = known.positions();
+          }
+          receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
+          return null;
+        });
   }
 
-  /** After a claim. Only the ledger knows, and without it those results stand. */
-  SecondReadings owed(long firstMs) {
-    var tail =
-        new PartitionTail(PartitionTail.readersOf(context.kafka()), ledger.partition(), firstMs);
-    return ledger.copiesIn(tail, CopyFinder.ofKey(TopicNames.uniqueKey()), copy -> true).stream()
-        .reduce((earlier, later) -> later)
-        .map(UniqueDecision::owed)
-        .orElse(SecondReadings.NONE);
+  private UniqueDecision latestIn(TopicPartition witness, CopyFinder finder, UniqueDecision known) {
+    var tail = new PartitionTail(PartitionTail.readersOf(context.kafka()), witness, known.endMs());
+    return ledger
+        .copiesIn(tail, finder, copy -> copy.positions().isLaterThan(known.positions()))
+        .stream()
+        .reduce((one, next) -> one.positions().isLaterThan(next.positions()) ? one : next)
+        .filter(last -> last.positions().isLaterThan(known.positions()))
+        .orElse(known);
   }
 
-  private long endIn(TopicPartition witness, CopyFinder finder, long knownMs) {
-    var tail = new PartitionTail(PartitionTail.readersOf(context.kafka()), witness, knownMs);
-    return ledger.copiesIn(tail, finder, copy -> copy.endMs() > knownMs).stream()
-        .mapToLong(UniqueDecision::endMs)
-        .reduce(knownMs, Math::max);
-  }
-
-  /**
-   * Writes a window's results, one for each query, and leaves the transaction open.
-   *
-   * @param beforeEachPart may throw, after which the transaction must be aborted
-   */
-  void write(
-      JobManifest version,
-      long windowMs,
-      List<UniqueWindows.Answer> answers,
-      SecondReadings owed,
-      Runnable beforeEachPart) {
-    Job job = context.history().get().outline(version);
-    long endMs = windowMs + job.windowLengthMs();
-    var outcomes = answers.stream().map(UniqueWindows.Answer::outcome).toList();
-    byte[] decision = new UniqueDecision(windowMs, endMs, outcomes, owed).toBytes();
-    receipts.begin(ResultLayout.of(job), context.batchLimits().of(results.topic()));
-    writer.send(ledger.stateRecord(decision));
-    writer.send(ledger.recordIn(decisions, TopicNames.uniqueKey(), decision));
-    for (int query = 0; query < answers.size(); query++) {
-      long dueMs =
-          outcomes.get(query).late()
-              ? Transactions.NO_DEADLINE
-              : endMs + job.deferredQueries().get(query).deadlineMs();
-      answers
-          .get(query)
-          .records()
-          .forEach(
-              part -> {
-                beforeEachPart.run();
-                send(part, version, decision, dueMs);
-              });
+  private <T> T resigningOnFailure(Supplier<T> work) {
+    boolean isDone = false;
+    try {
+      T outcome = work.get();
+      isDone = true;
+      return outcome;
+    } finally {
+      if (!isDone || !writer.holdsClaim()) {
+        resign();
+      }
     }
-    receipts.flush();
   }
 
-  private void send(byte[] part, JobManifest version, byte[] decision, long dueMs) {
+  /** Throws if there has been a new claim, and that found the lane somewhere else. */
+  private LanePositions after(Move move) {
+    if (!positionOf(move.lane()).equals(Optional.of(move.from()))) {
+      throw new LanePublisher.LeadLost();
+    }
+    return positions.with(move.lane(), move.to());
+  }
+
+  /**
+   * Publishes a window's results, one for each of the lane's queries, or else aborts them all.
+   *
+   * @param turn waits until rows may be sent, and gives the time by which that must be over
+   */
+  synchronized Ending write(
+      Move move, List<UniqueWindows.Answer> answers, LongSupplier turn, BooleanSupplier isRight) {
+    Job job = context.history().get().outline(move.version());
+    long endMs = move.to().nextMs();
+    var decision =
+        new UniqueDecision(
+            endMs - job.windowLengthMs(),
+            endMs,
+            answers.stream().map(UniqueWindows.Answer::outcome).toList(),
+            Optional.of(move.lane()),
+            after(move));
+    return resigningOnFailure(
+        () -> {
+          receipts.begin(ResultLayout.of(job), context.batchLimits().of(results.topic()));
+          boolean isWhole = sendAll(move.version(), decision, answers, turn);
+          if (!isWhole || !isRight.getAsBoolean()) {
+            writer.abort();
+            return isWhole ? Ending.TURNED_LATE : Ending.CUT_SHORT;
+          }
+          receipts.commit();
+          positions = decision.positions();
+          receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
+          return Ending.COMMITTED;
+        });
+  }
+
+  /**
+   * The ledger may be on another broker than the results. It goes first, so that the transaction
+   * hides no live result while it waits for that broker.
+   */
+  private boolean sendAll(
+      JobManifest version,
+      UniqueDecision decision,
+      List<UniqueWindows.Answer> answers,
+      LongSupplier turn) {
+    byte[] bytes = decision.toBytes();
+    var inLedger = writer.send(ledger.stateRecord(bytes));
+    writer.flush();
+    KafkaFutures.await(inLedger);
+    var pacer = new RowPacer(context.clock()::nowMs, turn.getAsLong(), receipts::awaitSent);
+    writer.send(ledger.recordIn(decisions, TopicNames.uniqueKey(), bytes));
+    for (UniqueWindows.Answer answer : answers) {
+      long dueMs =
+          answer.outcome().late()
+              ? Transactions.NO_DEADLINE
+              : decision.endMs() + answer.query().deadlineMs();
+      answer.records().forEach(part -> send(part, version, bytes, dueMs, pacer));
+    }
+    if (!pacer.isCutShort()) {
+      receipts.flush();
+    }
+    return !pacer.isCutShort();
+  }
+
+  private void send(byte[] part, JobManifest version, byte[] decision, long dueMs, RowPacer pacer) {
+    if (pacer.isCutShort()) {
+      return;
+    }
     if (ArrowTable.isStream(part)) {
-      receipts.send(
-          ResultBlock.parse(ByteBuffer.wrap(part)).orElseThrow(),
-          JobVersionHeader.headers(version.jobVersion()));
+      ResultBlock rows = ResultBlock.parse(ByteBuffer.wrap(part)).orElseThrow();
+      if (pacer.admits(rows.size())) {
+        receipts.send(rows, JobVersionHeader.headers(version.jobVersion()));
+      }
     } else {
       var window = new ProducerRecord<byte[], byte[]>(results.topic(), 0, null, part);
       JobIdHeader.mark(window, version.id()).headers().add(HEADER, decision);
@@ -163,48 +247,44 @@ final class UniqueResultLog implements AutoCloseable {
     }
   }
 
-  /**
-   * Commits a window's recounts or corrections.
-   *
-   * @param publishedToMs where the results end
-   */
-  void writeSecond(
-      JobManifest version,
-      List<UniqueWindows.Answer> answers,
-      boolean isCorrection,
-      long publishedToMs,
-      SecondReadings owed) {
-    TopicPartition output = secondOutput(isCorrection);
-    writer.begin();
-    var state = new UniqueDecision(publishedToMs, publishedToMs, List.of(), owed);
-    writer.send(ledger.stateRecord(state.toBytes()));
-    var sender = new SpoolSender(context, writer, output, version);
-    answers.forEach(answer -> sender.send(answer.records()));
-    sender.finish();
-    writer.commit();
+  /** Commits a window's recounts and corrections. They hide no result, so they may take long. */
+  synchronized void writeSecond(Move move, List<Records> asRecounts, List<Records> asCorrections) {
+    long endMs = move.to().nextMs();
+    var state = new UniqueDecision(endMs, endMs, List.of(), Optional.of(move.lane()), after(move));
+    boolean wasPatient = needsPatience;
+    needsPatience = true;
+    resigningOnFailure(
+        () -> {
+          writer.begin();
+          sendSecond(move.version(), asRecounts, recounts);
+          sendSecond(move.version(), asCorrections, corrections);
+          writer.send(ledger.stateRecord(state.toBytes()));
+          writer.commit();
+          positions = state.positions();
+          return null;
+        });
+    needsPatience = false;
+    if (wasPatient) {
+      resign();
+    }
   }
 
-  void commit() {
-    receipts.commit();
-    receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
+  private void sendSecond(JobManifest version, List<Records> all, TopicPartition output) {
+    if (!all.isEmpty()) {
+      var sender = new SpoolSender(context, writer, output, version);
+      all.forEach(sender::send);
+      sender.finish();
+    }
   }
 
-  void abort() {
-    writer.abort();
-  }
-
-  /** Between transactions, writes any receipt that it still owes. */
-  void confirm() {
-    receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
-  }
-
-  void resign() {
+  synchronized void resign() {
+    positions = null;
     receipts.close();
     writer.resign();
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     receipts.settleBeforeStopping();
     resign();
     writer.close();

@@ -2,11 +2,13 @@ package dev.weir.engine.unique;
 
 import dev.weir.core.arrival.edge.WindowEdges;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactPartitionScan;
 import dev.weir.core.recount.NodeRecountQueue;
@@ -20,6 +22,7 @@ import dev.weir.core.scan.EventBatch;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultParts;
+import dev.weir.engine.recount.JobTopicRangeReader;
 import dev.weir.engine.recount.RecordSpool;
 import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.recount.SpooledAnswer;
@@ -36,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * The results of some of one version's queries of low priority, for a node or a replay. It adds up
@@ -44,7 +48,15 @@ import org.apache.kafka.common.KafkaException;
 public final class UniqueWindows implements AutoCloseable {
   /** A window's records, as blocks of rows and then its {@code window} record. */
   public record Answer(
-      UniqueDecision.Outcome outcome, Records records, int rows, boolean followsStragglers) {}
+      Query query,
+      UniqueDecision.Outcome outcome,
+      Records records,
+      int rows,
+      Stragglers stragglers) {
+    boolean isStoppedBy(UnrecountableReason why) {
+      return outcome.obstacle().equals(Optional.of(why));
+    }
+  }
 
   /** What one window has in one partition. */
   private static final class Part {
@@ -71,25 +83,24 @@ public final class UniqueWindows implements AutoCloseable {
   private Result assembled;
 
   /**
-   * One for each of a version's queries of low priority, in order. Those that keep every event and
-   * read the same sources have the same one, so that the input is decoded once for them all.
+   * One for each of some of a version's queries of low priority, in order. Those of a lane that
+   * keep every event have the same one, so that the input is decoded once for them all.
    */
-  public static List<UniqueWindows> of(UniqueInput input, JobManifest version) {
+  public static List<UniqueWindows> of(
+      UniqueInput input, JobManifest version, List<Query> queries) {
     Job job = input.setup.history().get().job(version);
     Map<List<Query>, UniqueWindows> shared = new HashMap<>();
-    return job.deferredQueries().stream()
-        .map(query -> readTogether(job, query))
+    Map<Lane, List<Query>> lanes = Lane.allOf(job);
+    return queries.stream()
+        .map(query -> readTogether(query, lanes.get(Lane.of(job, query))))
         .map(some -> shared.computeIfAbsent(some, any -> new UniqueWindows(input, version, some)))
         .toList();
   }
 
-  private static List<Query> readTogether(Job job, Query query) {
-    long sources = UniqueInput.sourcesOf(job, query);
+  private static List<Query> readTogether(Query query, List<Query> ofLane) {
     return query.unique().isPresent()
         ? List.of(query)
-        : job.deferredQueries().stream()
-            .filter(each -> each.unique().isEmpty() && UniqueInput.sourcesOf(job, each) == sources)
-            .toList();
+        : ofLane.stream().filter(each -> each.unique().isEmpty()).toList();
   }
 
   private UniqueWindows(UniqueInput input, JobManifest version, List<Query> queries) {
@@ -104,11 +115,31 @@ public final class UniqueWindows implements AutoCloseable {
    * Reads a window's input, unless it has.
    *
    * @param mostToMs it may read the windows before this time too, which must have results
+   * @return whether it had to read
    */
-  public void read(long windowMs, long mostToMs) {
+  public boolean read(long windowMs, long mostToMs) {
     if (copies != null && copies.has(windowMs)) {
-      return;
+      return false;
     }
+    try {
+      addUp(windowMs, mostToMs);
+    } catch (UnknownTopicOrPartitionException e) {
+      long sources = UniqueInput.sourcesOf(job, queries.get(0));
+      if (new JobTopicRangeReader(input.setup.kafka(), input.setup.admin(), sources)
+          .hasTopicsOf(job)) {
+        throw e;
+      }
+      obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
+    }
+    return true;
+  }
+
+  /** Whether the window that it has last read could be read whole. */
+  boolean hasSums() {
+    return obstacle.isEmpty();
+  }
+
+  private void addUp(long windowMs, long mostToMs) {
     close();
     Duplicates found = input.duplicates(job, queries.get(0), windowMs, mostToMs);
     spool = new RecordSpool(input.sumsBytes / 8);
@@ -129,7 +160,7 @@ public final class UniqueWindows implements AutoCloseable {
     }
     if (obstacle.isPresent() && found.toMs() - found.fromMs() > job.windowLengthMs()) {
       input.forgetIds(); // Some of those windows may be whole.
-      read(windowMs, windowMs + job.windowLengthMs());
+      addUp(windowMs, windowMs + job.windowLengthMs());
       return;
     }
     copies = found;
@@ -137,6 +168,11 @@ public final class UniqueWindows implements AutoCloseable {
 
   /** One of its queries' results for a window that it has read. */
   public Answer answer(Query query, long windowMs, boolean late, RecordSpool into) {
+    return answer(query, windowMs, late, 0, into);
+  }
+
+  private Answer answer(
+      Query query, long windowMs, boolean late, long stragglers, RecordSpool into) {
     if (obstacle.isPresent()) {
       return givenUp(query, windowMs, late, obstacle.get());
     }
@@ -147,10 +183,14 @@ public final class UniqueWindows implements AutoCloseable {
       assembled = null; // Two would not fit.
       assembled = finished(assembler.assemble().orElseThrow().result(), its);
     }
-    Result result = assembled;
+    Result result =
+        assembled.withStragglers(assembled.stragglers().max(new Stragglers(0, stragglers)));
     int index = queries.stream().map(Query::name).toList().indexOf(query.name());
     long dropped = copies.countIn(windowMs);
-    var spooled = new SpooledAnswer(compiled.job(), 1, result, into).ofUnique(late, dropped);
+    var spooled =
+        new SpooledAnswer(compiled.job(), 1, result, into)
+            .ofUnique(late, dropped)
+            .inPartsOf(RowPacer.FIRST_ROWS);
     Result.Answer whole = result.answers().get(index);
     boolean fits =
         RecountResultBuilder.isExact(whole)
@@ -167,14 +207,19 @@ public final class UniqueWindows implements AutoCloseable {
             result.events(),
             dropped,
             copies.inDoubtIn(windowMs));
-    return new Answer(outcome, spooled.finish(), spooled.rows(), result.stragglers().before() > 0);
+    return new Answer(query, outcome, spooled.finish(), spooled.rows(), result.stragglers());
   }
 
-  /** The same for the recounts or the corrections, which have no estimates. */
-  Answer secondAnswer(Query query, long windowMs, RecordSpool into) {
+  /**
+   * The same for the recounts or the corrections, which have no estimates.
+   *
+   * @param stragglers those of all sources that were known before it read the window. It has all of
+   *     them that concern it, so it counts them as included.
+   */
+  Answer secondAnswer(Query query, long windowMs, long stragglers, RecordSpool into) {
     return obstacle.isEmpty() && !copies.isComplete(windowMs)
         ? givenUp(query, windowMs, false, UnrecountableReason.INPUT_DELETED)
-        : answer(query, windowMs, false, into);
+        : answer(query, windowMs, false, stragglers, into);
   }
 
   private boolean give(NavigableMap<Integer, Part> its, Consumer<Partial> receiver) {
@@ -221,10 +266,11 @@ public final class UniqueWindows implements AutoCloseable {
   public Answer givenUp(Query query, long windowMs, boolean late, UnrecountableReason why) {
     byte[] window = ResultParts.unrecountable(compiled.job(), 1, windowMs, 0, query, why, late);
     return new Answer(
+        query,
         new UniqueDecision.Outcome(late, Optional.of(why), false, 0, 0, 0),
         List.of(window)::forEach,
         0,
-        false);
+        Stragglers.NONE);
   }
 
   @Override
@@ -255,9 +301,9 @@ public final class UniqueWindows implements AutoCloseable {
     private Optional<ExactPartitionScan> lastScan = Optional.empty();
 
     Adder(JobManifest version) {
-      scanning =
-          new BatchScanner.Setup(
-              compiled, Decoders.of(compiled.job()), version.seed(), 1, (p, offset, why) -> {});
+      Decoder decoder = Decoders.of(compiled.job());
+      BatchScanner.Rejects rejects = input.setup.rejects().apply(job, decoder);
+      scanning = new BatchScanner.Setup(compiled, decoder, version.seed(), 1, rejects);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.weir.engine.unique;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.engine.unique.SecondReadings.Run;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,11 +19,27 @@ class SecondReadingsTest {
   }
 
   @Test
-  void aCorrectionTakesThePlaceOfARecountAndIsSavedWithTheDecision() {
-    SecondReadings owed = FIVE.plus(Run.ofWindow(50, 60, true));
-    var decision = new UniqueDecision(60, 70, List.of(), owed);
+  void aWindowThatGainsStragglersIsStillOwedItsRecount() {
+    assertThat(FIVE.plus(new Run(50, 70, 10, true)).runs())
+        .containsExactly(new Run(10, 60, 10, false), new Run(60, 70, 10, true));
+  }
 
-    assertThat(UniqueDecision.parse(decision.toBytes()).orElseThrow().owed().runs())
-        .containsExactly(new Run(10, 50, 10, false), new Run(50, 60, 10, true));
+  @Test
+  void tooManyRunsAreJoinedWithinAVersionAndNoWindowIsDropped() {
+    long secondVersionMs = 1010;
+    List<Long> owedMs = new ArrayList<>();
+    SecondReadings owed = SecondReadings.NONE;
+    for (long ms = 0; owedMs.size() < 3 * SecondReadings.MOST_RUNS; ms += ms == 1000 ? 20 : 50) {
+      owedMs.add(ms);
+      owed =
+          owed.plus(Run.ofWindow(ms, ms + 10, false)).shortened(t -> t < secondVersionMs ? 1 : 2);
+    }
+
+    assertThat(owed.runs())
+        .hasSize(SecondReadings.MOST_RUNS)
+        .noneMatch(run -> run.fromMs() < secondVersionMs && run.toMs() > secondVersionMs);
+    for (long wantedMs : owedMs) {
+      assertThat(owed.next(ms -> ms == wantedMs)).isPresent();
+    }
   }
 }
