@@ -752,4 +752,26 @@ class ItemsTest {
     assertThat(new EventParser(job).parseAll("k".getBytes(UTF_8), junk).get(0).fields().isEmpty())
         .isEqualTo(rows == 1);
   }
+
+  @Test
+  void debeziumsMarkForAnUnsentListHasNoItems() {
+    String mark = "__debezium_unavailable_value";
+    String numbers = mark.chars().boxed().toList().toString();
+    String schema =
+        "{\"type\":\"record\",\"name\":\"R\",\"fields\":[{\"name\":\"a\",\"type\":{\"type\":\"array\",\"items\":\"int\"}}]}";
+    String proto = "'syntax = \"proto3\"; message R { repeated int32 a = 1; }'";
+    String list = "\n" + source("a[]", "a[]").replace("max_items: 3", "max_items: 99");
+    String record = "{\"a\":" + numbers + "}";
+    String map = "{\"m\":{\"%s\":\"%s\"}}".formatted(mark, mark);
+
+    assertThat(
+            List.of(
+                read(list, record.getBytes(UTF_8)),
+                read(source("m.a[]", "m.a[]"), map.getBytes(UTF_8)),
+                read("format: avro\nschema: '" + schema + "'" + list, Events.avro(schema, record)),
+                read(
+                    "format: protobuf\nschema: " + proto + list,
+                    ("\n\034" + mark).getBytes(UTF_8))))
+        .allMatch(answer -> answer.startsWith("0 what `each` leads through was not sent"));
+  }
 }

@@ -146,6 +146,8 @@ public final class BinaryItemSplitter implements ItemSplitter {
     ListedValues list = ListedValues.in(values);
     if (list == null && values[members + depth] != null && fault == null) {
       fault = ifNoList[depth];
+    } else if (fault == null && FieldPathNode.HIDDEN.equals(values[members + ifNoList.length])) {
+      fault = InvalidEventMessages.hiddenItems();
     }
     for (int i = 0; list != null && i < list.items.size(); i++) {
       visit(depth + 1, list.items.get(i));

@@ -156,6 +156,9 @@ final class ProtobufReader implements RecordReader {
   private static String visitInside(
       FieldDescriptor field, Object value, FieldPathNode member, Object[] into) {
     if (field.isRepeated() && !field.isMapField() && member.eachItem() != FieldPathNode.UNWANTED) {
+      if (value instanceof ProtobufScanner.Items items && items.isUnsent) {
+        member.hideMembers(into);
+      }
       return visitEach(field, (ProtobufScanner.Items) value, member.eachItem(), into);
     }
     if (!(value instanceof ProtobufScanner.Items items) || items.count == 0) {

@@ -7,6 +7,7 @@ import dev.weir.core.job.Each;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.ItemSplitter;
 import dev.weir.query.format.FieldPaths;
+import dev.weir.query.format.UnsentCollection;
 import dev.weir.query.message.InvalidEventMessages;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -219,6 +220,9 @@ public final class JsonItemSplitter implements ItemSplitter {
     int itemsBefore = items;
     int node = addNode(parent, levels[depth].wanted);
     int first = JsonTokens.skipSpace(buffer, start + 1, end);
+    if (fault == null && UnsentCollection.isInJson(buffer, first, end)) {
+      fault = InvalidEventMessages.hiddenItems();
+    }
     int last =
         levels[depth].isList ? visitItems(depth, first, node) : visitMembers(depth, first, node);
     nodesEnd = items == itemsBefore || itemsBefore > each.maxItems() ? node : nodesEnd;

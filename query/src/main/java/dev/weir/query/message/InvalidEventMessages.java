@@ -26,6 +26,11 @@ public final class InvalidEventMessages {
         + " meets an array. Say which item, as in bids[0].price, or see `each`";
   }
 
+  /** For a record in which a mark, or a text that may have members, hides the items. */
+  public static String hiddenItems() {
+    return "what `each` leads through was not sent, or is within text or bytes";
+  }
+
   public static String tooManyItems(Each each) {
     return "more items than max_items, which is " + each.maxItems();
   }

@@ -165,7 +165,7 @@ final class BinaryEventParser {
         throw new IOException("no such member");
       }
       inner.put(path.get(0), step(from, path.get(0), true));
-    } else if (from instanceof Items items && !items.isMap) {
+    } else if (from instanceof Items items && !items.isMap && !LegalValues.isUnsent(items.all)) {
       items.all.forEach(item -> inner.put(Integer.toString(inner.size()), item));
     } else {
       throw new IOException("no list");

@@ -35,6 +35,7 @@ final class JsonItems {
   static List<String> itemsAt(JsonFactory json, String text, List<String> names)
       throws IOException {
     List<String> found = new ArrayList<>();
+    List<String> held = new ArrayList<>();
     try (JsonParser parser = json.createParser(text)) {
       JsonToken first = parser.nextToken();
       if (first == JsonToken.VALUE_NULL) {
@@ -44,6 +45,7 @@ final class JsonItems {
       }
       while (!parser.nextToken().isStructEnd()) {
         boolean isWanted = names.isEmpty() || parser.currentName().equals(names.get(0));
+        held.add(parser.getText());
         if (!names.isEmpty()) {
           parser.nextToken();
         }
@@ -58,6 +60,8 @@ final class JsonItems {
       }
       if (parser.nextToken() != null) {
         throw new IOException("more follows");
+      } else if (LegalValues.isUnsent(held)) {
+        throw new IOException("it was not sent");
       }
     }
     return names.isEmpty() || found.isEmpty()
