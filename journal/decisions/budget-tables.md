@@ -21,6 +21,11 @@ Only the last option was built. The others were rejected by reasoning.
 `FollowedTable.isOfBudget` makes three differences. The history has another id. A change is dated by its stamp, between the last look that did not find it and the present. And a key's new row overwrites its old one in memory, since no pane needs that.
 A new history inherits from any other of the same topic, so an upgraded job has the rows that its join has.
 
+A save and a load carry the history as they do a join's.
+
+The first version required the history's topic. An upgrade would then have stopped where nodes may not create topics, and so would a new budget on a table that the job had.
+So a refusal is only logged, with the command that makes the topic. Until it exists, each gateway runs the same copier into memory alone.
+
 **Cost.** A topic for each table and `by`, with a small record every 2 s. A cut takes one more write and read to reach a gateway. If the writing gateway dies, it takes about 2 s more.
 A gateway holds each row once more, as flat bytes. Records that expire while no gateway runs are lost to the budget even if a join has them. Their rows are then `bad_row`, and `weir status` says so.
 

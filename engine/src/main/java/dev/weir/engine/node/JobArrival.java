@@ -114,7 +114,12 @@ public final class JobArrival {
     Job job = history.outline(history.latest());
     TopicClashes.requireNoneIn(job);
     requireUnused(job);
-    List<TableAtMove> tables = FollowedTable.of(job).stream().map(this::readTable).toList();
+    List<TableAtMove> tables =
+        FollowedTable.readBy(job).stream()
+            // With no saved rows, a budget begins with its topic's, as a new one does.
+            .filter(table -> !table.isOfBudget() || saved.tables().containsKey(table.id()))
+            .map(this::readTable)
+            .toList();
     List<SavedJob.Note> cuts = firstCuts(history, inputs);
     int replicas = inputs.get(0).description().partitions().get(0).replicas().size();
     var brokers = kafka.liveBrokers(admin, Duration.ofSeconds(15));

@@ -133,7 +133,7 @@ public final class JobDeparture {
               .formatted(unconfirmed));
     }
     tablesOf(saved).stream()
-        .filter(table -> !saved.tables().containsKey(table.id()))
+        .filter(table -> !table.isOfBudget() && !saved.tables().containsKey(table.id()))
         .map(
             table ->
                 "The copy lacks the rows of table %s, since its history does not have those of that time."
@@ -145,7 +145,7 @@ public final class JobDeparture {
 
   private static List<FollowedTable> tablesOf(SavedJob saved) {
     JobHistory history = JobHistory.of(saved.versions());
-    return FollowedTable.of(history.outline(history.at(saved.untilMs())));
+    return FollowedTable.readBy(history.outline(history.at(saved.untilMs())));
   }
 
   /** By source. */

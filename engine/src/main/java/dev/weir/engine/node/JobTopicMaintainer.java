@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 import static dev.weir.kafka.TopicPolicyProbe.refusalOf;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.partitioningBy;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
@@ -104,13 +105,30 @@ final class JobTopicMaintainer {
     // First, since a new ledger is placed beside the results, which may have to grow.
     check(
         topics, placement, specs.stream().filter(spec -> existing.contains(spec.name())).toList());
+    String ofBudgets = topics.table(FollowedTable.BUDGET_ID_PREFIX);
+    Map<Boolean, List<TopicSpec>> isOfBudget =
+        absent.stream().collect(partitioningBy(spec -> spec.name().startsWith(ofBudgets)));
+    List<TopicSpec> needed = isOfBudget.get(false);
     try {
-      create(placement, absent.stream().filter(spec -> !placement.followsLedger(spec)).toList());
-      create(placement, absent.stream().filter(placement::followsLedger).toList());
+      create(placement, needed.stream().filter(spec -> !placement.followsLedger(spec)).toList());
+      create(placement, needed.stream().filter(placement::followsLedger).toList());
+      isOfBudget.get(true).forEach(spec -> createBudgetHistory(placement, spec));
     } catch (SetupException refusal) {
       throw ofAll(absent, refusal);
     } finally {
       ownership.register().save(); // Even after a refusal, since it may have created others.
+    }
+  }
+
+  /** Gateways can do without it, so a refusal stops no upgrade, and no change of the job. */
+  private void createBudgetHistory(TopicReplicaPlacement placement, TopicSpec spec) {
+    try {
+      create(placement, List.of(spec));
+    } catch (SetupException refusal) {
+      shortcomings.put(
+          spec.name(),
+          "A gateway that restarts may lack a budget's rows whose records have expired. "
+              + refusal.getMessage());
     }
   }
 

@@ -131,7 +131,7 @@ public final class TableAtMove {
   }
 
   private void keep(TableHistory then) {
-    then.rows().restateAll().forEach(row -> add(row.recordKey(), row.cells()));
+    then.rows().restateAll().forEach(this::add);
     reach = then.source();
   }
 
@@ -153,7 +153,7 @@ public final class TableAtMove {
     } else {
       allowForUnsavedRows(copier);
     }
-    now.restateAll().forEach(row -> add(row.recordKey(), row.cells()));
+    now.restateAll().forEach(this::add);
   }
 
   /** A row may have changed, and then changed back. */
@@ -192,9 +192,15 @@ public final class TableAtMove {
     LostRecords.endWithdrawal(0, batch); // No sweep will come to end it.
     if (lacked > 0) {
       warnings.add(
-          ("Topic %s lacks %,d of the rows that table %s had at the save. Events that need one are"
-                  + " invalid until you write its key again, with a value or a tombstone.")
-              .formatted(table.topic(), lacked, table.name()));
+          ("Topic %s lacks %,d of the rows that table %s had at the save. %s until you"
+                  + " write its key again, with a value or a tombstone.")
+              .formatted(
+                  table.topic(),
+                  lacked,
+                  table.name(),
+                  table.isOfBudget()
+                      ? "The budget of each is not safe"
+                      : "Events that need one are invalid"));
     }
   }
 
@@ -216,7 +222,12 @@ public final class TableAtMove {
   }
 
   private void add(byte[] key, byte[] cells) {
-    batch.add(new RowChange(key, cells, 0));
+    add(new RowChange(key, cells, 0));
+  }
+
+  /** A budget's row keeps its date, or its limit would be held against earlier days. */
+  private void add(RowChange row) {
+    batch.add(table.isOfBudget() ? row : new RowChange(row.recordKey(), row.cells(), 0));
     if (!batch.hasRoom()) {
       endPart();
     }

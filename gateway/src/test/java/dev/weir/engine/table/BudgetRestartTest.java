@@ -301,6 +301,30 @@ class BudgetRestartTest {
     assertThat(new Gateway().alertedLimits()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSaveAndALoadKeepARowWhoseRecordIsGoneAndTheDatesOfLimits(boolean isNewTopic) {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    write("c0", "c0", 900);
+    site.run(70_000);
+    write("c1", "c1", 300);
+    site.run(5000);
+    site.topic.trim(MIDNIGHT_MS);
+    long untilMs = site.nowMs;
+    var saved = site.save(untilMs);
+    if (isNewTopic) {
+      site.topic.makeAgain();
+      write("c1", "c1", 300);
+    }
+
+    site.load(saved, untilMs);
+    site.run(10_000);
+    publishPastMidnight();
+
+    assertThat(new Gateway().tick()).isEqualTo(Map.of("c0", !isNewTopic, "c1", true));
+    assertThat(new Gateway().alertedLimits()).isEmpty();
+  }
+
   @Test
   void aNewBudgetInheritsAJoinsRowsAndDatesThemByTheirRecords() {
     begin(StepComposer.Sizes.USUAL, TABLE.by(TABLE.keyColumns()));

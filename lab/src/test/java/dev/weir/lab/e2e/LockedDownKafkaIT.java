@@ -54,26 +54,7 @@ class LockedDownKafkaIT {
     try (Kafka3Broker broker = new Kafka3Broker(folder);
         Site site = new Site(folder, "30s", JOB, broker.asAdministrator());
         Admin admin = site.kafka().admin()) {
-      site.createInput(2, "LogAppendTime");
-      admin
-          .createTopics(
-              List.of(
-                  new NewTopic("campaigns", 1, (short) 1)
-                      .configs(
-                          Map.of(
-                              "cleanup.policy",
-                              "compact",
-                              "message.timestamp.type",
-                              "LogAppendTime"))))
-          .all()
-          .get();
-      Path login = site.write("client", Kafka3Broker.CLIENT_PROPERTIES);
-      site.connectWith("--bootstrap", broker.guardedBootstrap(), "--kafka-config", login);
-      List<String> script =
-          Site.succeed(site.launch("topics", "--job", folder.resolve("job.yaml")))
-              .lines()
-              .filter(line -> line.startsWith("kafka-"))
-              .toList();
+      List<String> script = scriptFor(site, broker, admin);
 
       ChildProcess refused = site.startNode();
       assertThat(refused.awaitExit(Site.PATIENCE)).isOne();
@@ -116,22 +97,7 @@ class LockedDownKafkaIT {
       assertThat(site.run("bill", "--query", "pacing", "--from", fromMs, "--to", toMs))
           .contains("\"c\"," + spent);
       site.verify();
-      await()
-          .atMost(Site.PATIENCE)
-          .until(
-              () ->
-                  admin
-                          .listOffsets(
-                              Map.of(
-                                  new TopicPartition(site.topics().alerts(), 0),
-                                  OffsetSpec.latest()))
-                          .all()
-                          .get()
-                          .values()
-                          .iterator()
-                          .next()
-                          .offset()
-                      > 0);
+      awaitAlert(site, admin);
       ChildProcess export =
           site.start(
               "export", "--namespace", site.topics().namespace(), "--query=pacing", "--step=1h");
@@ -144,6 +110,69 @@ class LockedDownKafkaIT {
       assertThat(node.output()).doesNotContain("ERROR", "uthoriz", "is lost, damaged or behind");
       assertThat(admin.listTopics().names().get()).isEqualTo(made);
     }
+  }
+
+  @Test
+  void aBudgetAlertsThoughTheTopicForItsTablesHistoryIsRefused() throws Exception {
+    try (Kafka3Broker broker = new Kafka3Broker(folder);
+        Site site = new Site(folder, "30s", JOB, broker.asAdministrator());
+        Admin admin = site.kafka().admin()) {
+      for (String line : scriptFor(site, broker, admin)) {
+        if (!line.contains(".table-budget-")) {
+          run(admin, List.of(line.split(" ")));
+        }
+      }
+      send(site, "campaigns", "{\"campaign_id\":\"c\",\"daily\":5000}");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      spend(site);
+
+      send(site, "campaigns", "{\"campaign_id\":\"c\",\"daily\":5}");
+
+      awaitAlert(site, admin);
+      await().atMost(Site.PATIENCE).until(() -> node.output().contains(".table-budget-"));
+    }
+  }
+
+  /** Makes the topics that the job reads, and gives the commands for the rest. */
+  private List<String> scriptFor(Site site, Kafka3Broker broker, Admin admin) throws Exception {
+    site.createInput(2, "LogAppendTime");
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic("campaigns", 1, (short) 1)
+                    .configs(
+                        Map.of(
+                            "cleanup.policy",
+                            "compact",
+                            "message.timestamp.type",
+                            "LogAppendTime"))))
+        .all()
+        .get();
+    Path login = site.write("client", Kafka3Broker.CLIENT_PROPERTIES);
+    site.connectWith("--bootstrap", broker.guardedBootstrap(), "--kafka-config", login);
+    return Site.succeed(site.launch("topics", "--job", folder.resolve("job.yaml")))
+        .lines()
+        .filter(line -> line.startsWith("kafka-"))
+        .toList();
+  }
+
+  private static void awaitAlert(Site site, Admin admin) {
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                admin
+                        .listOffsets(
+                            Map.of(
+                                new TopicPartition(site.topics().alerts(), 0), OffsetSpec.latest()))
+                        .all()
+                        .get()
+                        .values()
+                        .iterator()
+                        .next()
+                        .offset()
+                    > 0);
   }
 
   private static String secondQuery(Site site, String end) {

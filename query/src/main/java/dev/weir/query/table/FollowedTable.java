@@ -34,6 +34,9 @@ public record FollowedTable(
     List<Integer> keyColumns,
     boolean isOfBudget) {
 
+  /** The {@link #id} of a budget's table begins with this, and no other does. */
+  public static final String BUDGET_ID_PREFIX = "budget-";
+
   /** Those that a job's queries join. */
   public static List<FollowedTable> of(Job job) {
     return behind(job.fields().stream());
@@ -121,8 +124,9 @@ public record FollowedTable(
                 encoding.message().orElse(""),
                 keyColumns,
                 columns.stream().map(FollowedTable::meaning).collect(joining(";")))
-            + (isOfBudget ? " of a budget" : "");
-    return UUID.nameUUIDFromBytes(meaning.getBytes(UTF_8)).toString().substring(24);
+            .toString();
+    return (isOfBudget ? BUDGET_ID_PREFIX : "")
+        + UUID.nameUUIDFromBytes(meaning.getBytes(UTF_8)).toString().substring(24);
   }
 
   /** Whether another table finds the same rows, and has all their cells that a job reads. */
