@@ -49,7 +49,9 @@ class BudgetRestartTest {
   private static final FollowedTable TABLE =
       FollowedTable.ofBudget(JOB, JOB.budgets().get(0)).orElseThrow();
 
-  private static final long MIDNIGHT_MS = Log.START + 16 * 3_600_000;
+  /** In the past, since a load dates no change later than the real time. */
+  private static final long MIDNIGHT_MS = 1_700_006_400_000L;
+
   private static final long TICK_MS = 500;
   private static final int CAMPAIGNS = 6;
 
