@@ -5,6 +5,7 @@ import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.failover.InputStatus;
 import dev.weir.core.failover.LedgerClaimRecord;
+import dev.weir.core.failover.RoundTrips;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -20,6 +21,7 @@ import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.block.ResultPart;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.TransactionalId;
+import dev.weir.engine.failover.WritePatience;
 import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.job.JobHistory;
@@ -31,7 +33,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
-import dev.weir.kafka.connect.StockClients;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.KafkaInternalRules;
@@ -41,9 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -58,7 +57,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
-  private static final int ROUND_TRIPS_KEPT = 3;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -76,18 +74,18 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final ClosingTurns turns;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
+  private final WritePatience patience = new WritePatience(this::nowMs);
   private final FencedWriter writer;
   private final ReceiptWriter receipts;
 
   /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
   private final TransactionalId changersId;
 
-  private final PlanSender plans = new PlanSender(this::sendPlan);
-  private final PlanSender gapReports = new PlanSender(this::sendGaps);
+  private final ShardAnnouncer announcer;
   private final SumsSpool spool;
-  private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
-  private final AtomicInteger heartbeats = new AtomicInteger();
-  private final AtomicLongArray roundTripsMs = new AtomicLongArray(ROUND_TRIPS_KEPT);
+  private final AtomicReference<List<PartitionInfo>> heartbeatsLeaders =
+      new AtomicReference<>(List.of());
+  private final RoundTrips roundTrips = new RoundTrips();
   private final RestoreWatcher restores;
   private Node broker;
   private Rendered rendered;
@@ -99,6 +97,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private long unconfirmedClaim = NONE;
 
   private long checksChangerAtMs;
+  private long gatheredMs;
 
   KafkaShardLog(
       NodeContext context,
@@ -114,6 +113,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     this.context = context;
     this.shard = shard;
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
+    announcer = new ShardAnnouncer(context, shard);
     spool =
         new TopicBackedSpool(
             new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir"))),
@@ -130,20 +130,31 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         WriterIds.ofMergers(
                 context.kafka(), admin, context.topics(), context.history().get().versions(), shard)
             .after(changersId);
-    writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS);
+    writer =
+        new FencedWriter(
+            context.kafka(), id, () -> WriterTimeouts.OF_RESULTS.times(patience.factor()));
     var results = new TopicPartition(context.topics().results(), shard);
     receipts = new ReceiptWriter(context.kafka(), writer, results, this::nowMs);
   }
 
-  /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
-  void heartbeatWasSaved(long tookMs) {
-    heartbeatSaved.set(true);
-    roundTripsMs.set(heartbeats.getAndUpdate(n -> (n + 1) % ROUND_TRIPS_KEPT), tookMs);
+  /** Kafka has acknowledged a heartbeat, so its producer knows the leader. For any thread. */
+  void heartbeatWasSaved(long offset, long tookMs, List<PartitionInfo> leaders) {
+    heartbeatsLeaders.set(leaders);
+    synchronized (roundTrips) {
+      roundTrips.saved(offset, tookMs);
+    }
   }
 
   @Override
   public long roundTripMs() {
-    return IntStream.range(0, ROUND_TRIPS_KEPT).mapToLong(roundTripsMs::get).min().orElseThrow();
+    synchronized (roundTrips) {
+      return roundTrips.leastMs();
+    }
+  }
+
+  @Override
+  public long waitedMs() {
+    return gatheredMs + consumer.waitedMs();
   }
 
   boolean isLeadIn(long paneMs) {
@@ -191,6 +202,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   public void letGather(long waitMs) {
     if (!consumer.mayBeBehind() && !receipts.owesAny()) {
       WorkerThread.rest(waitMs);
+      gatheredMs += waitMs;
     }
   }
 
@@ -200,14 +212,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (shard == 0) {
       changersId.keepKnown();
     }
-    if (heartbeatSaved.getAndSet(false)) {
-      follow(StockClients.knownPartitions(context.producer(), context.topics().partials()));
-    }
+    follow(heartbeatsLeaders.getAndSet(List.of()));
+    announcer.keepKnown(writer.holdsClaim());
     boolean confirms = receipts.owesAny();
     if (confirms) {
       receipts.settle(Math.min(timeoutMs, RECEIPT_POLL_MS));
     }
-    consumer.poll(confirms ? 0 : timeoutMs, listener);
+    consumer.poll(confirms ? 0 : timeoutMs, unconfirmedClaim != NONE, listener);
     if (!writer.holdsClaim()) {
       unconfirmedClaim = NONE;
     } else if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
@@ -352,6 +363,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       throw new KafkaException("Kafka may have been restored from a backup");
     }
     render(result, decision);
+    return Reply.of(patience.timing(() -> sendRendered(decision, ledger)));
+  }
+
+  /** Gives the log's stamp on the last record. */
+  private long sendRendered(MergeDecision decision, PublicationLedger ledger) {
     List<byte[]> pane =
         rendered
             .pane()
@@ -383,7 +399,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (shard == 0 && context.compiled().job().composes()) {
       receipts.awaitEarlierTransactions(); // The composer writes here too.
     }
-    return Reply.of(stampMs);
+    return stampMs;
   }
 
   private boolean endsAResult(ProducerRecord<byte[], byte[]> record) {
@@ -431,30 +447,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void announce(SamplePlan plan) {
-    plans.announce(plan.toBytes());
+    announcer.announce(plan);
   }
 
   @Override
   public void report(ShardGaps gaps) {
-    gapReports.announce(gaps.toBytes());
-  }
-
-  /** For any thread. */
-  void sendLastPlan() {
-    plans.repeat();
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
-  private void sendPlan(byte[] plan) {
-    context.producer().send(context.record(context.topics().plan(), shard, new byte[1], plan));
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // A later report says the same.
-  private void sendGaps(byte[] gaps) {
-    String topic = context.topics().rescue();
-    context
-        .producer()
-        .send(context.record(topic, TopicNames.RESCUE_PROGRESS, TopicNames.gapsKey(), gaps));
+    announcer.report(gaps);
   }
 
   @Override
@@ -464,8 +462,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     writer.close();
     spool.clear();
     input.close();
-    plans.close();
-    gapReports.close();
+    announcer.close();
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }

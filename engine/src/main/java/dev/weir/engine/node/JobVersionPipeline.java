@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.core.control.PlanDemand.Sampling;
 import dev.weir.core.help.HelpOrders;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.read.Reader;
@@ -18,7 +19,9 @@ import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.recount.LivePipelineState;
 import dev.weir.engine.warm.JitWarmUp;
 import dev.weir.engine.warm.VectorWarmUp;
+import dev.weir.kafka.ProducerKind;
 import dev.weir.kafka.connect.StockClients;
+import dev.weir.kafka.produce.Producers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -47,10 +50,10 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
       ReaderCpuBudget cpu,
       GroupMembership.Offer offer,
       boolean isWarm) {
-    Producer<byte[], byte[]> control = RetryingProducers.forControl(node.kafka());
-    closers.push(() -> RetryingProducers.close(control));
-    Producer<byte[], byte[]> bulk = RetryingProducers.inOrder(node.kafka());
-    closers.push(() -> RetryingProducers.close(bulk));
+    Producer<byte[], byte[]> control = Producers.open(node.kafka(), ProducerKind.CONTROL);
+    closers.push(() -> Producers.closeSoon(control));
+    Producer<byte[], byte[]> bulk = Producers.open(node.kafka(), ProducerKind.BULK);
+    closers.push(() -> Producers.closeSoon(bulk));
     context = node.ofVersion(version, control, bulk);
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);
@@ -62,6 +65,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("proofs", proofs)::abandon);
     readerThreads =
         new ReaderThreads(context, cpu, plans, replicas::isPublishing, restores::isRuledOut);
+    closers.push(context.start("plans", plans.demandBy(() -> sampling(offer)))::close);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
     closers.push(context.start("warm-up", warmUp)::close);
     membership =
@@ -95,6 +99,13 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
             warmUp::isQuietMoment,
             () -> readerThreads.stats().stream().mapToLong(Reader.Stats::events).sum());
     closers.push(context.start("capacity", capacity)::abandon);
+  }
+
+  private Sampling sampling(GroupMembership.Offer offer) {
+    if (!offer.reads() || context.exact()) {
+      return Sampling.NEVER;
+    }
+    return readerThreads.maySampleSoon() ? Sampling.SOON : Sampling.IN_A_BURST;
   }
 
   private void startHelp(GroupMembership.Offer offer) {

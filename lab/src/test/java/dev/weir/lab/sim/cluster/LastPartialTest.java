@@ -7,6 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.read.SaveDelay;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedDecoder;
@@ -15,6 +16,7 @@ import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +36,13 @@ class LastPartialTest {
 
   @Test
   void butNotIfAnotherPartialWouldOnlyQueueBehindTheLast() {
-    assertThat(strataOfLastPartial(200_000, true)).isGreaterThan(180_000);
+    assertThat(strataOfLastPartial(200_000, 1)).isGreaterThan(180_000);
+  }
+
+  @Test
+  void whileASaveIsOverdueNoOptionalPartialIsSentAtAll() {
+    assertThat(strataOfLastPartial(20_000, 0)).isLessThan(50_000);
+    assertThat(strataOfLastPartial(20_000, 1000)).isGreaterThan(190_000);
   }
 
   @Test
@@ -43,11 +51,11 @@ class LastPartialTest {
   }
 
   private static int strataOfLastPartial(int eventsPerSecond) {
-    return strataOfLastPartial(eventsPerSecond, false);
+    return strataOfLastPartial(eventsPerSecond, 0);
   }
 
   /** Each event is a stratum of its own. */
-  private static int strataOfLastPartial(int eventsPerSecond, boolean isSlowToSave) {
+  private static int strataOfLastPartial(int eventsPerSecond, long unsavedMs) {
     Job job = SimulatedJobs.pacing(95);
     var scanning =
         new BatchScanner.Setup(
@@ -61,8 +69,8 @@ class LastPartialTest {
           }
 
           @Override
-          public boolean isSaving() {
-            return isSlowToSave;
+          public SaveDelay delay(long nowMs) {
+            return new SaveDelay(unsavedMs, 0, Set.of());
           }
         };
     Reader reader = new Reader(new Reader.Setup(scanning, false, outbox, strata::size));
