@@ -18,8 +18,8 @@ Only the last was built, so the others have no numbers.
 
 Queries that keep every event need no pass for ids, and those on the same sources share one pass for sums.
 
-**An open transaction hides pacing's results,** since both go to partition 0. A write already began no later than 3 s before a close, but a million rows can take longer. So a write of 20,000 rows or more is aborted at the close,
-and tried again just after one. After three tries the largest result is published with no rows, as `too_large`.
+**An open transaction hides pacing's results,** since both go to partition 0. A write already began no later than 3 s before a close, but a million rows can take longer. So a write is [paced, and aborted before it would pass the close](../bugs/low-priority/write-hid-live-results.md),
+and tried again just after one. After three tries with 20,000 rows or more, the largest result is published with no rows, as `too_large`, and recounted.
 
 ## What it gains
 
@@ -48,4 +48,4 @@ Building and writing rows are long steps that the throttle does not pace. That c
 - Readers still decode and compute the fields that only such a query uses.
 - Composed queries and sources with a schema registry are refused.
 - A consumer of partition 0 must still read past a large result to reach pacing's next.
-- No test forces a write to be cut short. `weir apply` does not try a change's cost.
+- `weir apply` does not try a change's cost.

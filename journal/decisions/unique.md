@@ -76,7 +76,7 @@ A job of only such queries still runs readers and mergers, on a hidden count, si
 
 A window in doubt is published at once with no bounds, as are those of the next `within`. Waiting would have been exact more often, but a doubt that nobody accepts would stop results for good.
 The first version left it at that, so one restart of a lone broker opened ten minutes of totals for ever. Such windows are now listed in the ledger, and recounted once no doubt is near them. A window that gains stragglers is listed too, for a correction.
-If the recount ledger is deleted the list is lost, and those totals stay open.
+Every decision has a copy of that list, in case the ledger is deleted.
 
 ## What is refused, and why
 
@@ -95,8 +95,7 @@ If the recount ledger is deleted the list is lost, and those totals stay open.
 2. A takeover, and each window of a correction, reads `within` again. A standby could keep ids.
 3. `ExactPartitionScan.sliceEnds` unpacks every batch a second time, which is 8% of such a query and more of a recount.
 4. A page fault in the mapped file delays the JVM's next safepoint, and so live reading. Measure it on a node that is short of memory.
-5. If stragglers come into a removed query's last window, its total opens, but it gets no correction, so an export keeps it.
-6. The check of promises has no job with `unique`.
+5. The check of promises has no job with `unique`.
 
 **Tests.** `UniqueIT` holds results, totals, bills, replay and `weir verify` to a truth made from acknowledgements, through a kill, on a default topic and across a change of the job.
 Also `UniqueMendingIT`, `RecentIdsTest` and `UniqueSettingsTest`. By hand, `weir verify` passed a job of two sources with keys, junk, transactions, blocks, sketches, a signed sum and a `HOP` beside.

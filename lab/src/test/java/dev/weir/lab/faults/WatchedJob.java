@@ -165,6 +165,19 @@ final class WatchedJob implements AutoCloseable {
     }
   }
 
+  /** Changes the job, with the command. */
+  void apply(Path file) {
+    Object[] words = {"apply", "--bootstrap", cluster.kafka().bootstrap(), "--job", file};
+    try (var apply = ChildProcess.start(InstallDirectory.weir(words), folder.resolve("apply.log"))) {
+      assertThat(apply.awaitExit(PATIENCE)).as(apply::output).isZero();
+    }
+  }
+
+  /** The first window of the job's latest version. */
+  long latestVersionMs() {
+    return history(cluster.kafka()).latest().firstWindowMs();
+  }
+
   void deleteInputEnds() {
     try (Admin admin = cluster.kafka().admin()) {
       var names = List.of(TOPICS.inputEnds());
@@ -263,7 +276,7 @@ final class WatchedJob implements AutoCloseable {
         .findFirst();
   }
 
-  private <T> List<T> read(String topic, Function<byte[], Optional<T>> parser) {
+  <T> List<T> read(String topic, Function<byte[], Optional<T>> parser) {
     List<T> records = new ArrayList<>();
     try (var reader =
         new CommittedRecordReader<>(

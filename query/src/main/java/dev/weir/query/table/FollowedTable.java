@@ -72,9 +72,6 @@ public record FollowedTable(
 
   /** Those without whose rows a source's events cannot be decoded. */
   public static List<FollowedTable> neededBy(Job job, int source) {
-    if (!job.sources().areSeveral()) {
-      return of(job);
-    }
     Validity validity = new Validity(job);
     return behind(
         IntStream.range(0, job.fields().size())
