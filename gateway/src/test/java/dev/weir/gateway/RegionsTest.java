@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,6 +136,40 @@ class RegionsTest {
     assertThat(ask(us, ALL).get("stale").asBoolean()).isTrue();
     assertThat(ask(us, DAILY + "?regions=all").at("/rows/0/reasons").toString())
         .contains("overdue");
+  }
+
+  @Test
+  void aBudgetIsNotSafeIfOneRegionHasSpentItSinceTheLatestWindowOfAll() throws Exception {
+    us.spend(0, 3, "a", 40);
+    eu.spend(0, 1, "a", 1);
+    us.put("a", 100);
+    eu.put("a", 100);
+
+    for (Budgeted asked : List.of(us, eu)) {
+      JsonNode row = ask(asked, DAILY + "?regions=all").at("/rows/0");
+      assertThat(text(row.get("spent")) + row.get("reasons")).isEqualTo("41 41 41[\"spent\"]");
+    }
+  }
+
+  @Test
+  void aSumIsStaleIfItEndsWhereAPeerWasBeforeItCaughtUp() throws Exception {
+    us.spend(0, 9, "a", 10);
+    eu.spend(0, 1, "a", 1);
+    AtomicInteger questions = new AtomicInteger();
+    // A question reads the clock twice before it looks for the latest window.
+    eu.served.clock =
+        () -> {
+          if (questions.incrementAndGet() == 3) {
+            eu.spend(1, 9, "a", 1);
+          }
+          return START + 9 * WINDOW;
+        };
+
+    JsonNode sum = ask(us, ALL);
+
+    assertThat(spend(ask(eu, Served.PACING + "totals?last=today"))).isEqualTo("9 9 9");
+    assertThat(spend(sum)).isEqualTo("11 11 11");
+    assertThat(sum.get("stale").asBoolean()).isTrue();
   }
 
   @Test

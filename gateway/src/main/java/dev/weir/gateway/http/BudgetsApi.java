@@ -111,18 +111,18 @@ record BudgetsApi(ApiDataSource source, AccessRights access) {
     BudgetView common =
         asOfMs < latest.toMs() ? latest.asOf(schedule.windows().endAtOrBefore(asOfMs)) : latest;
     BudgetView view = asOfPage(common, order);
-    // A later page needs every region's spend twice: for its own range, and to judge what is safe.
     List<RegionBudgets.Rows> times =
-        (view.toMs() < common.toMs() ? Stream.of(view, common) : Stream.of(view))
+        (view.toMs() < latest.toMs() ? Stream.of(view, latest) : Stream.of(view))
             .map(each -> new RegionBudgets.Rows(each, allowedStandings(each, rows, alone)))
             .toList();
     return new RegionBudgets(
         RegionScope.of(latest.fields(), filter, access),
+        common.toMs(),
         stalenessOf(latest),
         times,
         (sums, staleness) -> {
-          List<Standing> all = sums.get(0);
-          List<Standing> now = sums.get(sums.size() - 1);
+          List<Standing> all = sums.ofPage();
+          List<Standing> now = sums.latest();
           TotalsOrder.Leaders leaders = leadersOf(rows, all, order);
           List<Standing> page =
               placesOf(leaders, rows).stream().map(at -> heldAs(now.get(at), all.get(at))).toList();

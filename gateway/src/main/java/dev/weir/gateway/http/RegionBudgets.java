@@ -20,14 +20,17 @@ import java.util.function.BiFunction;
 /**
  * A region's rows of a budget. The sum has the rows and limits of the region that was asked.
  *
- * @param times the rows as of the page's last window and then, if there is a later one, as of that
- * @param page orders and formats the sums of all regions, given for each of those times
+ * @param latestMs the end of the latest window that all regions may have
+ * @param times the rows as of the page's last window and then, if the region has a later one, as of
+ *     its latest
+ * @param page orders and formats the sums of all regions
  */
 record RegionBudgets(
     RegionScope scope,
+    long latestMs,
     Staleness staleness,
     List<Rows> times,
-    BiFunction<List<List<Standing>>, Staleness, ChunkedBody> page)
+    BiFunction<Sums, Staleness, ChunkedBody> page)
     implements RegionPart {
 
   private static final long ROW_BYTES = 500;
@@ -35,21 +38,24 @@ record RegionBudgets(
   /** The rows as of one window. */
   record Rows(BudgetView view, List<Standing> standings) {}
 
-  private BudgetView latest() {
-    return times.get(times.size() - 1).view;
+  /**
+   * The same rows twice.
+   *
+   * @param ofPage over one range in all regions
+   * @param latest with all that each region has, which decides what is safe
+   */
+  record Sums(List<Standing> ofPage, List<Standing> latest) {}
+
+  private static <T> T lastOf(List<T> times) {
+    return times.get(times.size() - 1);
   }
 
   @Override
   public String meaning() {
-    BudgetView view = latest();
+    BudgetView view = times.get(0).view;
     Budget budget = view.budget();
     return RegionPart.meaningOf(view.job(), view.query())
         + List.of(budget.measure(), budget.byNames(), budget.period());
-  }
-
-  @Override
-  public long latestMs() {
-    return latest().toMs();
   }
 
   @Override
@@ -59,7 +65,7 @@ record RegionBudgets(
 
   @Override
   public void writeRows(WireWriter out) {
-    times.forEach(each -> write(each.view, each.standings, out));
+    out.list(times, (each, to) -> write(each.view, each.standings, to));
   }
 
   private static void write(BudgetView view, List<Standing> rows, WireWriter out) {
@@ -89,27 +95,32 @@ record RegionBudgets(
 
   @Override
   public ChunkedBody plus(List<WireReader> others, Staleness ofAll, boolean alone) {
-    List<List<Standing>> sums = new ArrayList<>();
-    times.forEach(each -> sums.add(plus(each.view, each.standings, others, ofAll, alone)));
-    return page.apply(sums, ofAll);
+    List<List<Map<GroupKeyValues, RegionSpending>>> peers =
+        others.stream().map(peer -> peer.list(in -> readRows(in, alone))).toList();
+    return page.apply(
+        new Sums(
+            plus(times.get(0), peers.stream().map(its -> its.get(0)).toList(), ofAll),
+            plus(lastOf(times), peers.stream().map(RegionBudgets::lastOf).toList(), ofAll)),
+        ofAll);
   }
 
-  /** It reads the others' rows as of the same window. */
+  private Map<GroupKeyValues, RegionSpending> readRows(WireReader in, boolean alone) {
+    int size = in.integer();
+    times.get(0).view.store().totals().memory().require(ROW_BYTES * (2L * size + size()), alone);
+    Map<GroupKeyValues, RegionSpending> rows = new HashMap<>();
+    for (int left = size; left > 0; left--) {
+      rows.put(RegionPart.readGroup(in), read(in));
+    }
+    return rows;
+  }
+
   private static List<Standing> plus(
-      BudgetView view,
-      List<Standing> rows,
-      List<WireReader> others,
-      Staleness ofAll,
-      boolean alone) {
+      Rows own, List<Map<GroupKeyValues, RegionSpending>> others, Staleness ofAll) {
+    BudgetView view = own.view;
+    List<Standing> rows = own.standings;
     List<RegionSpending> sums = new ArrayList<>();
     rows.forEach(row -> sums.add(RegionSpending.of(row, view)));
-    for (WireReader in : others) {
-      int size = in.integer();
-      view.store().totals().memory().require(ROW_BYTES * (size + rows.size()), alone);
-      Map<GroupKeyValues, RegionSpending> theirs = new HashMap<>();
-      for (int left = size; left > 0; left--) {
-        theirs.put(RegionPart.readGroup(in), read(in));
-      }
+    for (Map<GroupKeyValues, RegionSpending> theirs : others) {
       for (int at = 0; at < rows.size(); at++) {
         sums.set(at, sums.get(at).plus(theirs.get(rows.get(at).group())));
       }

@@ -147,6 +147,12 @@ public final class Regions {
     private final List<Peer> silent = new ArrayList<>();
     private long bytes;
 
+    /**
+     * Of a peer that was behind when first asked. The sum ends there, even if it has since caught
+     * up.
+     */
+    private long overdueMs;
+
     Gathering(Request request, QueryParameters params, Own own, FairShareResponseSender channel) {
       path = request.getHttpURI().getCanonicalPath();
       authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
@@ -221,11 +227,18 @@ public final class Regions {
       }
       long commonMs = parts.stream().mapToLong(Heard::latestMs).reduce(part.latestMs(), Math::min);
       if (commonMs < part.latestMs()) {
+        overdueMs =
+            parts.stream()
+                .map(Heard::staleness)
+                .filter(Staleness::isOverdue)
+                .mapToLong(Staleness::ms)
+                .reduce(0, Math::max);
         release();
         return gather(commonMs, false);
       }
       hold(parts.stream().mapToLong(its -> its.rows.remaining()).sum());
       List<Staleness> causes = new ArrayList<>(parts.stream().map(Heard::staleness).toList());
+      causes.add(Staleness.ofOverdue(overdueMs));
       silent.forEach(peer -> causes.add(Staleness.ofRegion(peer.name(), peer.silentMs())));
       Staleness staleness = causes.stream().reduce(part.staleness(), Staleness::plus);
       List<byte[]> rows = parts.stream().map(its -> its.rows.bytes(its.rows.remaining())).toList();

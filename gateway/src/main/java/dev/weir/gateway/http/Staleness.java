@@ -20,6 +20,10 @@ import java.util.stream.Stream;
  */
 record Staleness(long ms, boolean isOverdue, List<String> sources, List<String> regions) {
 
+  static Staleness ofOverdue(long ms) {
+    return new Staleness(ms, ms > 0, List.of(), List.of());
+  }
+
   static Staleness ofRegion(String name, long silentMs) {
     return new Staleness(silentMs, false, List.of(), List.of(name));
   }
