@@ -49,7 +49,9 @@ class BudgetRestartTest {
   private static final FollowedTable TABLE =
       FollowedTable.ofBudget(JOB, JOB.budgets().get(0)).orElseThrow();
 
-  private static final long MIDNIGHT_MS = Log.START + 16 * 3_600_000;
+  /** In the past, since a load dates no change later than the real time. */
+  private static final long MIDNIGHT_MS = 1_700_006_400_000L;
+
   private static final long TICK_MS = 500;
   private static final int CAMPAIGNS = 6;
 
@@ -298,6 +300,30 @@ class BudgetRestartTest {
     site.run(10_000);
     publishPastMidnight();
 
+    assertThat(new Gateway().alertedLimits()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSaveAndALoadKeepARowWhoseRecordIsGoneAndTheDatesOfLimits(boolean isNewTopic) {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    write("c0", "c0", 900);
+    site.run(70_000);
+    write("c1", "c1", 300);
+    site.run(5000);
+    site.topic.trim(MIDNIGHT_MS);
+    long untilMs = site.nowMs;
+    var saved = site.save(untilMs);
+    if (isNewTopic) {
+      site.topic.makeAgain();
+      write("c1", "c1", 300);
+    }
+
+    site.load(saved, untilMs);
+    site.run(10_000);
+    publishPastMidnight();
+
+    assertThat(new Gateway().tick()).isEqualTo(Map.of("c0", !isNewTopic, "c1", true));
     assertThat(new Gateway().alertedLimits()).isEmpty();
   }
 
