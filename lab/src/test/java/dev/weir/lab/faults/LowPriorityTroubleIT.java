@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +30,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Queries of low priority over two sources, when one source or one of Weir's topics has a fault. */
+/**
+ * Queries of low priority over two sources, when one source or one of Weir's topics has a fault.
+ */
 class LowPriorityTroubleIT {
   private static final TopicNames TOPICS = new TopicNames("weir");
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -74,7 +75,8 @@ class LowPriorityTroubleIT {
         stuck.beginTransaction();
         clickMs = send(stuck, CLICKS, "a", 1);
         Wait.untilTime(clickMs + 2 * WINDOW_MS);
-        assertThat(awaitExact(job, TOPICS.results(), "billing", send(job, WINS, "a", 7))).isEqualTo(7);
+        assertThat(awaitExact(job, TOPICS.results(), "billing", send(job, WINS, "a", 7)))
+            .isEqualTo(7);
         stuck.commitTransaction();
       }
       assertThat(awaitExact(job, TOPICS.results(), "report", clickMs)).isOne();
@@ -85,7 +87,10 @@ class LowPriorityTroubleIT {
       Wait.millis(2 * WINDOW_MS);
       long winMs = send(job, WINS, "b", 5);
       assertThat(awaitExact(job, TOPICS.results(), "billing", winMs)).isEqualTo(5);
-      assertThat(awaitRecord(job, TOPICS.results(), "window", "report", winMs).path("unrecountable").asText())
+      assertThat(
+              awaitRecord(job, TOPICS.results(), "window", "report", winMs)
+                  .path("unrecountable")
+                  .asText())
           .isEqualTo("input_lost");
     }
   }
@@ -117,7 +122,10 @@ class LowPriorityTroubleIT {
               .toList();
       assertThat(waitedMs).isNotEmpty();
       for (long ms : waitedMs) {
-        assertThat(awaitRecord(job, TOPICS.results(), "window", "report", ms).path("unrecountable").asText())
+        assertThat(
+                awaitRecord(job, TOPICS.results(), "window", "report", ms)
+                    .path("unrecountable")
+                    .asText())
             .isEqualTo("in_doubt");
       }
     }
@@ -142,12 +150,15 @@ class LowPriorityTroubleIT {
       assertThat(awaitExact(job, TOPICS.corrections(), "billing", winMs)).isEqualTo(7);
       for (String query : List.of("billing", "report")) {
         String path =
-            "/api/queries/%s/totals?from=%d&to=%d&job_version=1".formatted(query, firstMs, changeMs);
+            "/api/queries/%s/totals?from=%d&to=%d&job_version=1"
+                .formatted(query, firstMs, changeMs);
         await()
             .atMost(PATIENCE)
             .ignoreExceptions()
             .untilAsserted(
-                () -> assertThat(job.cluster.httpGet(job.node, path, "")).contains("\"open_windows\":0"));
+                () ->
+                    assertThat(job.cluster.httpGet(job.node, path, ""))
+                        .contains("\"open_windows\":0"));
       }
     }
   }
@@ -161,7 +172,10 @@ class LowPriorityTroubleIT {
       job.broker.kill();
       job.cluster.startBrokers();
       job.startNode();
-      assertThat(awaitRecord(job, TOPICS.results(), "window", "billing", doubtMs).path("unrecountable").asText())
+      assertThat(
+              awaitRecord(job, TOPICS.results(), "window", "billing", doubtMs)
+                  .path("unrecountable")
+                  .asText())
           .isEqualTo("in_doubt");
 
       job.node.kill();
@@ -185,7 +199,8 @@ class LowPriorityTroubleIT {
           .untilAsserted(
               () ->
                   assertThat(records(job, TOPICS.deadLetters()))
-                      .extracting(its -> its.path("topic").asText() + " " + its.path("value").asText())
+                      .extracting(
+                          its -> its.path("topic").asText() + " " + its.path("value").asText())
                       .containsExactly(WINS + " -1"));
     }
   }

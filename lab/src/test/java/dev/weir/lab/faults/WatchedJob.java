@@ -168,7 +168,8 @@ final class WatchedJob implements AutoCloseable {
   /** Changes the job, with the command. */
   void apply(Path file) {
     Object[] words = {"apply", "--bootstrap", cluster.kafka().bootstrap(), "--job", file};
-    try (var apply = ChildProcess.start(InstallDirectory.weir(words), folder.resolve("apply.log"))) {
+    try (var apply =
+        ChildProcess.start(InstallDirectory.weir(words), folder.resolve("apply.log"))) {
       assertThat(apply.awaitExit(PATIENCE)).as(apply::output).isZero();
     }
   }
