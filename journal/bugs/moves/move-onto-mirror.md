@@ -16,6 +16,7 @@ The run is made longer until its records are not all equal, or it would match to
 | Make the cut uncertain for good if the records are not found | Its doubt is the whole mirror, so a lifetime's budget would never be safe again |
 
 **What is left.** In a topic with other partitions, or with a copy from 0.3.0, the records are not found. The load then says that timestamps decide, and the time stays in doubt until `weir accept`.
+So it does for a mirror that its own brokers stamp, where what was in flight counts twice. Such a job has no cuts, and without their stamps, records that repeat would match in the wrong place.
 
 **Cost.** A save reads about 64 records of each partition of an input that producers stamp. If it may not, it warns and goes on.
 

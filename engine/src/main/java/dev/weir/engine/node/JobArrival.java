@@ -23,6 +23,7 @@ import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.table.FollowedTable;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -285,10 +286,24 @@ public final class JobArrival {
                         + " only if you trust them. If a mirror was behind, remove the job and load it again.")
                     .formatted(input.name()));
           }
+        } else if (mayBeRestampedMirror(reader, input)) {
+          warnings.add(
+              ("Topic %s is not the one that the job read, and has records from after the save by its"
+                      + " brokers' timestamps. If it is a mirror, those that it copied late are in the"
+                      + " saved totals too, and count twice. Run 'weir accept' only if it had caught up"
+                      + " by %s. A mirror with message.timestamp.type=CreateTime needs no such care.")
+                  .formatted(input.name(), Instant.ofEpochMilli(saved.untilMs())));
         }
       }
     }
     return cuts;
+  }
+
+  private boolean mayBeRestampedMirror(TopicReader reader, InputTopicFacts input) {
+    JobManifest last = JobHistory.of(saved.versions()).at(saved.untilMs());
+    return !last.isInput(input.description().topicId().toString())
+        && reader.partitionsOf(input.name()).stream()
+            .anyMatch(partition -> reader.offsetAt(partition, saved.untilMs()).isPresent());
   }
 
   private Optional<byte[]> firstCut(

@@ -117,7 +117,11 @@ class MovedJobIT {
         }
         assertThat(refusal(moved.startNode())).contains("has not finished");
       }
-      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("Loaded");
+      try (var producer = moved.kafka().patient().producer(Map.of())) {
+        producer.send(new ProducerRecord<>(moved.input(), new byte[] {0}, null)).get(); // No event.
+      }
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy)))
+          .contains("Loaded", "If it is a mirror");
       assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("already has");
       assertThat(bill(moved, firstMs, savedMs)).isEqualTo(truth(savedMs));
 
@@ -197,7 +201,8 @@ class MovedJobIT {
       assertThat(site.run("totals save", "--to", folder.resolve("short")))
           .contains("1 windows await a correction");
       await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
-      Site.succeed(site.start("totals load", "--from", folder.resolve("short")));
+      assertThat(Site.succeed(site.start("totals load", "--from", folder.resolve("short"))))
+          .contains("Loaded");
 
       assertThat(refusal(site, "bill --query q", range(site, firstMs, untilMs)))
           .contains("another cluster");
