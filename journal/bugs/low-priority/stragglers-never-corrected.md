@@ -9,6 +9,8 @@
 **Fix.** It also follows the recount coordinator's notices, which are what gateways go by. A reading that begins after a notice has all of those stragglers that concern it, so it states that count as included.
 The corrections topic says which notices are answered, so nothing more is saved. `SecondReading` chooses between a recount and a correction.
 
+The test for this found that a source which no query of normal priority reads got no notice at all, so that even those queries' totals stayed open. Any result that follows stragglers is now read again.
+
 Counting stragglers by source would have saved the needless correction, but changes results, notices and saved totals.
 
 **Cost.** An idle lane asks for one offset every 2 s. Stragglers in any source cost each lane a reading of that window, and with `unique` of its `within`.

@@ -10,6 +10,7 @@ import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.status.NodeStatus;
+import dev.weir.engine.unique.Lane;
 import dev.weir.engine.unique.UniqueDecision;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
@@ -31,7 +32,9 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -352,16 +355,18 @@ public record JobStatusSnapshot(
     windows.forEach(window -> ends.merge(window.query(), window.windowEnd(), Math::max));
     List<Query> silent =
         job.deferredQueries().stream().filter(its -> !ends.containsKey(its.name())).toList();
-    lastDeferredEndMs(kafka, job, silent, sinceMs)
-        .filter(endMs -> endMs > manifest.firstWindowMs())
-        .ifPresent(endMs -> silent.forEach(query -> ends.put(query.name(), endMs)));
+    for (UniqueDecision last : lastOfEachLane(kafka, job, silent, sinceMs)) {
+      if (last.endMs() > manifest.firstWindowMs()) {
+        last.queriesIn(job).forEach(query -> ends.merge(query.name(), last.endMs(), Math::max));
+      }
+    }
     return ends;
   }
 
   /** Such queries may have deadlines of hours, and their decisions are far smaller than results. */
-  private static Optional<Long> lastDeferredEndMs(
+  private static Collection<UniqueDecision> lastOfEachLane(
       KafkaSettings kafka, Job job, List<Query> silent, long sinceMs) {
-    List<Long> endsMs = new ArrayList<>();
+    Map<Optional<Lane>, UniqueDecision> last = new HashMap<>();
     if (!silent.isEmpty()) {
       long longestMs = silent.stream().mapToLong(Query::deadlineMs).max().orElseThrow();
       try (var decisions = new DecisionsTopicReader(kafka, new TopicNames(job.namespace()))) {
@@ -369,10 +374,10 @@ public record JobStatusSnapshot(
             sinceMs - longestMs,
             TopicNames.uniqueKey(),
             () -> false,
-            bytes -> UniqueDecision.parse(bytes).ifPresent(its -> endsMs.add(its.endMs())));
+            bytes -> UniqueDecision.parse(bytes).ifPresent(its -> last.put(its.lane(), its)));
       }
     }
-    return endsMs.stream().max(Long::compare);
+    return last.values();
   }
 
   private static WindowHealth health(WindowSummary window, ResultSchedule schedule) {

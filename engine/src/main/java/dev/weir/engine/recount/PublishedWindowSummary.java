@@ -78,8 +78,9 @@ public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
         .orElseGet(() -> rows.isEstimatedRow(record.value()));
   }
 
+  /** Stragglers may be in a source that only other queries read. Only a recount announces them. */
   Need need(boolean hasEstimatedRows) {
-    if (!isCounted() || missing() > 0) {
+    if (!isCounted() || missing() > 0 || window.stragglersBefore() > 0) {
       return Need.OPEN;
     }
     if (!hasEstimatedRows && (window.unlisted() == null || window.listsEveryGroup())) {
