@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -123,12 +124,13 @@ public final class UniqueWindows implements AutoCloseable {
     }
     try {
       addUp(windowMs, mostToMs);
-    } catch (UnknownTopicOrPartitionException e) {
+    } catch (UnknownTopicOrPartitionException | TimeoutException e) {
       long sources = UniqueInput.sourcesOf(job, queries.get(0));
       if (new JobTopicRangeReader(input.setup.kafka(), input.setup.admin(), sources)
           .hasTopicsOf(job)) {
         throw e;
       }
+      input.forgetIds(); // Or else each window that it knows of would wait for the topic in turn.
       obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
     }
     return true;
