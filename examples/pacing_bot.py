@@ -5,6 +5,7 @@ Paces the campaigns of one of the job's budgets, or only those named. A bidder o
 line: "c1 BID 40%" of its opportunities, or none after "c1 HOLD" or "c1 STOP". A token goes in WEIR_TOKEN.
 """
 import contextlib
+import dataclasses
 import http.client
 import itertools
 import json
@@ -16,19 +17,39 @@ import urllib.parse
 import urllib.request
 from typing import Any
 
-RESERVE_S = 5 * 15  # What is left must last until the next decision, even if demand jumps fivefold.
-seen: dict[str, tuple[int, float, float, float]] = {}  # By campaign: time, spend, share, and demand a second.
+SURGE, DELAY_S = 5, 5  # What is left must last a window and its delay, even if demand jumps fivefold.
+
+
+@dataclasses.dataclass
+class Campaign:
+    to: int
+    spent: float
+    demand: float  # What bidding in full would spend in a second.
+    window_s: float = 10
+    share: float = 0
+    is_measured: bool = False
+
+
+seen: dict[str, Campaign] = {}
 
 
 def decide(name: str, row: dict[str, Any], to: int, may_try: bool) -> str:
-    spent = row["spent"]["estimate"] or 0
-    then, before, share, demand = seen.get(name, (to, spent, 0, row["rate_per_second"]))
-    if share and to > then and spent > before:
-        demand = (spent - before) / share / ((to - then) / 1000)
-    share = 1 if row["left"] is None or not demand else max(0.01, min(1, row["left"] / demand / RESERVE_S))
+    spent, rate = row["spent"]["estimate"] or 0, row["rate_per_second"] or 0
+    # Whoever bid before may have taken any share, so at first one window may cost all that is spent.
+    its = seen.setdefault(name, Campaign(to, spent, max(rate, spent / 10)))
+    if its.share and to > its.to and spent > its.spent:
+        its.window_s, its.is_measured = (to - its.to) / 1000, True
+        # A window may have had few wins by chance, or have begun before its share did.
+        its.demand = max(its.demand / 2, (spent - its.spent) / its.share / its.window_s)
+
+    def share_for(demand: float) -> float:
+        return 1 if row["left"] is None or not demand else max(0.01, min(1, float(row["left"]) / demand / SURGE / (its.window_s + DELAY_S)))
+
+    share = share_for(its.demand)
     if not row["safe"]:  # A source may be silent only because all bots hold, so try a few bids each minute.
-        share = 0.01 if share == 1 and row["reasons"] == ["stale", "silent_source"] and may_try else 0
-    seen[name] = to, spent, share, demand
+        has_plenty = share_for(its.demand if its.is_measured else rate) == 1
+        share = 0.01 if has_plenty and row["reasons"] == ["stale", "silent_source"] and may_try else 0
+    its.to, its.spent, its.share = to, spent, share
     return f"BID {share:.0%}" if share else "STOP" if "spent" in row["reasons"] else f"HOLD {row['reasons'][0]}"
 
 
@@ -66,6 +87,6 @@ for gateway in itertools.cycle(gateways.split(",")):
             print(gateway, why, file=sys.stderr)
         said[gateway] = why
     for name in rows.keys() & seen.keys():  # It bids nothing meanwhile, so that time says nothing of demand.
-        seen[name] = *seen[name][:2], 0, seen[name][3]
+        seen[name].share = 0
     print("".join(f"{name} HOLD no_gateway\n" for name in rows), end="", flush=True)
     time.sleep(0.2)

@@ -119,6 +119,29 @@ class PacingBotTest {
   }
 
   @Test
+  void itStartsWithASmallShareThoughTheLastMinuteWasThrottled() {
+    job.put("c1", 20_000);
+    job.spend(0, 1, "c1", 15_940);
+    job.spend(1, 7, "c1", 10);
+    start(job.served.gateway.url(), "daily");
+
+    assertThat(says.lines().findFirst()).contains("c1 BID 3%");
+  }
+
+  @Test
+  void aWindowWithFewWinsOnlyDoublesItsShare() {
+    job.put("c1", 1000);
+    job.spend(0, 1, "c1", 400);
+    start(job.served.gateway.url(), "daily");
+    awaitLine("c1 BID 20%");
+
+    job.spend(1, 2, "c1", 1);
+
+    assertThat(says.lines().filter(line -> line.contains("BID") && !line.contains("20%")).findFirst())
+        .contains("c1 BID 40%");
+  }
+
+  @Test
   void itEndsWithTheGatewaysMessageIfItsFilterIsWrong() throws Exception {
     start(job.served.gateway.url(), "daily", "campain_id=c1");
 
