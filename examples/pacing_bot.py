@@ -28,6 +28,7 @@ class Campaign:
     window_s: float = 10
     share: float = 0
     is_measured: bool = False
+    was_cut_off: bool = False
 
 
 seen: dict[str, Campaign] = {}
@@ -38,9 +39,13 @@ def decide(name: str, row: dict[str, Any], to: int, may_try: bool) -> str:
     # Whoever bid before may have taken any share, so at first one window may cost all that is spent.
     its = seen.setdefault(name, Campaign(to, spent, max(rate, spent / 10)))
     if its.share and to > its.to and spent > its.spent:
-        its.window_s, its.is_measured = (to - its.to) / 1000, True
-        # A window may have had few wins by chance, or have begun before its share did.
-        its.demand = max(its.demand / 2, (spent - its.spent) / its.share / its.window_s)
+        seconds = (to - its.to) / 1000
+        measured = (spent - its.spent) / its.share / seconds
+        if its.was_cut_off and seconds > its.window_s:  # It held for some of that time.
+            its.demand = max(its.demand, measured)
+        else:  # A window may have had few wins by chance, or have begun before its share did.
+            its.demand, its.window_s, its.is_measured = max(its.demand / 2, measured), seconds, True
+    its.was_cut_off &= to == its.to
 
     def share_for(demand: float) -> float:
         return 1 if row["left"] is None or not demand else max(0.01, min(1, float(row["left"]) / demand / SURGE / (its.window_s + DELAY_S)))
@@ -86,7 +91,7 @@ for gateway in itertools.cycle(gateways.split(",")):
         if said.get(gateway) != why:
             print(gateway, why, file=sys.stderr)
         said[gateway] = why
-    for name in rows.keys() & seen.keys():  # It bids nothing meanwhile, so that time says nothing of demand.
-        seen[name].share = 0
+    for name in rows.keys() & seen.keys():
+        seen[name].was_cut_off = True
     print("".join(f"{name} HOLD no_gateway\n" for name in rows), end="", flush=True)
     time.sleep(0.2)

@@ -1,6 +1,6 @@
 # A budget's table lacked rows that a join of it had (OTHERS-2, OTHERS-3, OTHERS-5)
 
-Found by an independent test: the outside cases `others/budget_rows_repeated`, `budget_row_expires` and `budget_row_unreadable`. The last row was found by a reading of the code.
+Found by an independent test: the outside cases `others/budget_rows_repeated`, `budget_row_expires` and `budget_row_unreadable`. The last two rows were found by a reading of the code, and in passing.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -8,6 +8,7 @@ Found by an independent test: the outside cases `others/budget_rows_repeated`, `
 | After retention took a record, a new gateway had no row or alert at 701 of 500 | Each gateway read only what the topic still had | Gateways [keep a history](../../decisions/budget-tables.md), as joins do |
 | An unreadable record removed its row, if keys did not name rows | The parser was not given the key's earlier row | The same. A record whose `by` is illegal also leaves its key's row, as `bad_row` |
 | A row whose name had a decomposed accent was `safe` with exactly 0, while events with the composed one spent | A join tries both spellings, and a budget did not | A row has the spend of its other spellings, unless they have rows (`RespeltGroups`) |
+| A name with half a surrogate pair was `safe` with exactly 0 | A table's JSON made that half `?`, and an event's made it U+FFFD. A join missed the row too | Both make it U+FFFD. A row that a join's history already has stays as it is until it is written again |
 
 **Cost.** One more topic for each table that budgets follow. See the decision for the rest.
 

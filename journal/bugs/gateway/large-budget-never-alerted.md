@@ -13,4 +13,4 @@ Found by an independent test: the outside case `budgets/large_budget_never_alert
 
 **Cost.** A budget with no `notify_at` is now swept once a minute, only to find what cannot be judged.
 
-**Tests.** `BudgetTotalsTest.aLargeBudget…`, `aGatewaySaysWhich…` and `aRefusalThatLasts…`.
+**Tests.** `BudgetTotalsTest.aLargeBudget…`, `aRowWhoseOldWindows…`, `aGatewaySaysWhich…` and `aRefusalThatLasts…`.

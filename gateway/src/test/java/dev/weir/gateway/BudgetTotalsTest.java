@@ -193,6 +193,21 @@ class BudgetTotalsTest {
   }
 
   @Test
+  void aRowWhoseOldWindowsCannotBeReadStartsOnAQuarterOfAnHourAndStopsNoOther() throws Exception {
+    job.store.readOldRowsFrom((wanted, found) -> {});
+    job.put("c1", 700, "-08:00:20", null, 0);
+    job.put("later", 1);
+    job.spend(0, 999, "c1", 1);
+    job.spend(999, 1000, "later", 1);
+
+    judged();
+
+    assertThat(alerts).extracting(alert -> alert.group().value(0)).contains("c1", "later");
+    assertThat(job.row(DAILY, "c1").get("spent").toString())
+        .isEqualTo("{\"estimate\":999,\"low\":909,\"high\":999}");
+  }
+
+  @Test
   void aGatewaySaysWhichBudgetsItCannotJudgeAndWhy() {
     job.put("c1", 5);
     job.put("mars", 5, "Mars/Olympus", null, 0);

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PacingBotTest {
 
-  private final Budgeted job = new Budgeted(START, file -> file);
+  private Budgeted job = new Budgeted(START, file -> file);
   private Process bot;
   private BufferedReader says;
 
@@ -137,8 +137,26 @@ class PacingBotTest {
 
     job.spend(1, 2, "c1", 1);
 
-    assertThat(says.lines().filter(line -> line.contains("BID") && !line.contains("20%")).findFirst())
+    assertThat(
+            says.lines().filter(line -> line.contains("BID") && !line.contains("20%")).findFirst())
         .contains("c1 BID 40%");
+  }
+
+  @Test
+  void itsReserveGrowsWithTheWindow() {
+    job.served.close();
+    job = new Budgeted(START, file -> file.replace("'10' SECOND", "'1' MINUTE"));
+    job.put("c1", 10_060);
+    job.spend(0, 1, "c1", 60);
+    start(job.served.gateway.url(), "daily");
+    awaitLine("c1 BID 100%");
+
+    job.spend(1, 2, "c1", 60);
+    awaitLine("c1 BID 100%");
+
+    job.spend(2, 3, "c1", 3440);
+
+    awaitLine("c1 BID 35%"); // 6,500 is left, and a fivefold surge would spend 18,633 in 65 s.
   }
 
   @Test

@@ -238,6 +238,16 @@ class BudgetRestartTest {
   }
 
   @Test
+  void halfASurrogatePairNamesTheGroupThatItDoesInAnEvent() {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    write("half", "\\ud83cx", 900);
+    write("whole", "\\ud83c\\udf4e", 900);
+    site.run(5000);
+
+    assertThat(new Gateway().tick()).containsOnlyKeys("\ufffdx", "\ud83c\udf4e");
+  }
+
+  @Test
   void aDeletedTopicLeavesNoRowSafeUntilItIsFilledAgain() {
     begin(StepComposer.Sizes.USUAL, TABLE);
     write("c0", "c0", 900);

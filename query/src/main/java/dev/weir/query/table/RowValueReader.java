@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Finds a table's columns in a record, inside the wrappings of Kafka Connect and Debezium. Members
@@ -33,6 +34,10 @@ final class RowValueReader {
 
   private static final int FRAME_BYTES = 5;
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
+  /** JSON can spell one, and UTF-8 cannot. It must become what it does in an event. */
+  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
   private static final String AFTER = "after";
   private static final String BEFORE = "before";
   private static final String DELETED = "__deleted";
@@ -230,7 +235,10 @@ final class RowValueReader {
   private static Object valueOf(JsonNode node) {
     return switch (node.getNodeType()) {
       case MISSING, NULL -> null;
-      case STRING -> node.textValue();
+      case STRING ->
+          HALF_A_PAIR
+              .matcher(node.textValue())
+              .replaceAll(Character.toString(REPLACEMENT_CHARACTER));
       case BOOLEAN -> node.booleanValue();
       case NUMBER -> node.decimalValue();
       case POJO -> new RecordReader.Unusable(node.asText());
