@@ -34,5 +34,6 @@
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
+| MOVE-7 | [A move onto a mirror that stamps anew](moves/move-onto-mirror.md) counts what it copied late twice, once that time is accepted | `MovedJobIT` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job is saved on one cluster and goes on at another, judged by what the producers sent. */
 class MovedJobIT {
@@ -255,6 +256,37 @@ class MovedJobIT {
       long endMs = awaitBill(moved, firstMs, Map.of("cahead", 14L, "cbehind", 7L));
       assertThat(refusal(moved, "recount --query once", range(moved, fromMs, endMs)))
           .contains("drops copies of earlier events", "weir totals load");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: MOVE-7, a mirror that stamps anew counts what it copied late twice",
+      withExceptions = AssertionError.class)
+  void anEventThatAMirrorStampsAfterTheSaveIsBilledOnce() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
+        Site old = new Site(folder, "20s", WITH_IDS);
+        Site moved = old.on(other.settings(), Files.createDirectory(folder.resolve("new")))) {
+      old.createInput(1, "LogAppendTime");
+      ChildProcess oldNode = old.startNode();
+      old.awaitWindows(windows -> !windows.isEmpty());
+      long firstMs =
+          JobHistory.read(old.kafka(), old.topics()).orElseThrow().first().firstWindowMs();
+      sendStamped(old, "once", 0);
+      awaitBill(old, firstMs, Map.of("conce", 7L));
+      old.run("totals save", "--to", copy);
+      oldNode.kill();
+      moved.createInput(1, "LogAppendTime");
+      sendStamped(moved, "once", 0); // The mirror's copy.
+      Site.succeed(moved.start("totals load", "--from", copy));
+      moved.startNode();
+      moved.awaitWindows(windows -> !windows.isEmpty());
+      moved.run("accept");
+      long endMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+      moved.awaitBacklogAndWindowsPast(endMs);
+
+      assertThat(bill(moved, firstMs, endMs)).isEqualTo(Map.of("conce", 7L));
     }
   }
 
