@@ -19,7 +19,7 @@ Records behind an open transaction count as events if that began before the limi
 | Kafka's consumer, to find an event | It allocates whatever length a record claims, so one bad record could end a gateway |
 | A source that was ever steady stays so | A new gateway would have to search the job's whole life |
 
-**Cost.** Each gateway has one more client for each source, and fetches about 64 records of a live one at each look. Records without events are read up to 32 MB at a look,
+**Cost.** At each look a gateway opens a brief client, and fetches about 64 records of a live source. Keeping that client open broke the limit in `NodeClientsIT`. Records without events are read up to 32 MB at a look,
 so a source with fewer events than that among them may be called silent. A source that is steady by day and rare at night is stale in its first 18 pauses.
 A new gateway calls a rare source silent if retention has left it fewer than 19 windows with events.
 

@@ -157,12 +157,7 @@ public record JobStatusSnapshot(
   private static List<SilentSource> silentSources(
       KafkaSettings kafka, TopicNames topics, KafkaHealthReport state) {
     return JobHistory.read(kafka, topics)
-        .map(
-            history -> {
-              try (SilenceWatch watch = new SilenceWatch(kafka, history)) {
-                return watch.step(state, System.currentTimeMillis());
-              }
-            })
+        .map(history -> new SilenceWatch(kafka, history).step(state, System.currentTimeMillis()))
         .orElse(List.of());
   }
 

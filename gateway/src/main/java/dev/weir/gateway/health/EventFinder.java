@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * records with an empty list are none. It reads backwards from each partition's end, so a live
  * source costs one small fetch. It blocks, and is for one thread.
  */
-final class EventFinder implements AutoCloseable {
+final class EventFinder {
 
   private static final Logger LOG = LoggerFactory.getLogger(EventFinder.class);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -51,7 +51,7 @@ final class EventFinder implements AutoCloseable {
 
   private final Optional<SchemaReadyBatchGate> schemas;
 
-  /** Null until it is needed, and after a failure. */
+  /** Null until it is needed. */
   private BlockingBatchFetcher fetcher;
 
   private long bytesRead;
@@ -86,7 +86,7 @@ final class EventFinder implements AutoCloseable {
       throw e;
     } catch (KafkaException e) {
       LOG.debug("Cannot tell whether the latest records of {} are events", topic, e);
-      close();
+      disconnect();
       return true;
     }
   }
@@ -129,8 +129,8 @@ final class EventFinder implements AutoCloseable {
     return at.stoppedAt() < Long.MAX_VALUE;
   }
 
-  @Override
-  public void close() {
+  /** Ends its client until the next question, so that a node keeps none for each source. */
+  void disconnect() {
     if (fetcher != null) {
       fetcher.close();
       fetcher = null;

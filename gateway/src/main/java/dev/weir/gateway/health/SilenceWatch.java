@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * source's offsets at a boundary come from its brokers' stamps or, if producers stamp it, from the
  * job's cuts. It blocks, and is for one thread.
  */
-public final class SilenceWatch implements AutoCloseable {
+public final class SilenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(SilenceWatch.class);
   private static final int ANSWER_MS = 3000;
 
@@ -146,6 +146,7 @@ public final class SilenceWatch implements AutoCloseable {
 
     @Override
     public void close() {
+      finders.get(source).disconnect();
       if (cuts != null) {
         cuts.reader().close();
       }
@@ -169,10 +170,5 @@ public final class SilenceWatch implements AutoCloseable {
     await(admin.listOffsets(asked, options).all())
         .forEach((partition, at) -> found.put(partition.partition(), at.offset()));
     return found;
-  }
-
-  @Override
-  public void close() {
-    finders.forEach(EventFinder::close);
   }
 }

@@ -85,12 +85,11 @@ public final class ClusterStateFollower implements AutoCloseable {
   private void watchSilence() throws InterruptedException {
     while (true) {
       JobHistory watched = history.get();
-      try (SilenceWatch watch = new SilenceWatch(kafka, watched)) {
-        while (watched.latest().equals(history.get().latest())) {
-          cluster.sawSilent(watch.step(cluster.kafka(), clock.getAsLong()));
-          hasSoughtSilence = true;
-          Thread.sleep(SILENCE_STEP_MS);
-        }
+      SilenceWatch watch = new SilenceWatch(kafka, watched);
+      while (watched.latest().equals(history.get().latest())) {
+        cluster.sawSilent(watch.step(cluster.kafka(), clock.getAsLong()));
+        hasSoughtSilence = true;
+        Thread.sleep(SILENCE_STEP_MS);
       }
     }
   }
