@@ -86,6 +86,9 @@ public final class MergerReplica {
     /** It begins to leave partials out, as {@link MergerOverload} says. */
     default void overloaded() {}
 
+    /** It has no memory for a partial of a window, whose input will be missing. */
+    default void lacksMemory(long windowMs) {}
+
     void corruptPartial(long offset);
   }
 
@@ -102,6 +105,7 @@ public final class MergerReplica {
   private final ShardLog.Listener records = new Records();
 
   private volatile List<String> replicas;
+  private volatile Merger.Settings settings;
   private volatile List<Gap> contested = List.of();
   private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile Set<Sign> rivalSigns = Set.of();
@@ -126,6 +130,7 @@ public final class MergerReplica {
   public MergerReplica(Setup setup, List<String> replicas, ShardLog log, Observer observer) {
     this.setup = setup;
     this.replicas = replicas;
+    settings = setup.settings();
     this.log = log;
     this.observer = observer;
     schedule = new DeadlineSchedule(setup.compiled().job());
@@ -176,7 +181,7 @@ public final class MergerReplica {
     OptionalLong end = ledgerEnd.value();
     if (end.isPresent() && hasReadLedgerTo(end.getAsLong())) {
       log.followPartials(ledgerAtStart.resumeOffset());
-      merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
+      merger = new Merger(setup.compiled(), settings, ledgerAtStart, 0, setup.startedMs());
       publisher = new ResultPublisher(merger, leadership, log, observer);
       merger.spillsTo(log.spool());
       merger.windowsAreByArrivalIn(log::isByArrival);
@@ -209,6 +214,8 @@ public final class MergerReplica {
       overload.wasCutOff();
     }
     steppedMs = nowMs;
+    Merger.Settings sizes = settings;
+    merger.resize(sizes.room(), sizes.maxBytes());
     leadership.advance();
     if (leadership.hasDroppedClaim()) {
       claim();
@@ -419,6 +426,12 @@ public final class MergerReplica {
     contested = gaps;
   }
 
+  /** As {@link Merger#resize}, from its next step on. */
+  public void resize(int room, long maxBytes) {
+    Merger.Settings first = setup.settings();
+    settings = new Merger.Settings(first.shard(), first.waitsForAll(), room, maxBytes);
+  }
+
   /** Tells it which nodes now merge this shard, the senior first. */
   public void replicasAre(List<String> nodes) {
     replicas = nodes;
@@ -587,7 +600,13 @@ public final class MergerReplica {
         merger.leaveOut(partial.get(), offset);
       } else {
         merger.standsBy(!state().leads());
-        unlessUnreadable(() -> merger.accept(partial.get(), offset, log.nowMs()));
+        unlessUnreadable(() -> accept(partial.get(), offset));
+      }
+    }
+
+    private void accept(Partial partial, long offset) {
+      if (!merger.accept(partial, offset, log.nowMs())) {
+        observer.lacksMemory(partial.windowMs());
       }
     }
   }

@@ -18,7 +18,7 @@ final class IncrementalWindowSums {
 
   private final CompiledJob compiled;
   private final StratumToGroupCache groupCache;
-  private final int room;
+  private int room;
   private long windowMs;
   private int offered;
   private int lastTailStrata;
@@ -35,6 +35,22 @@ final class IncrementalWindowSums {
     groupCache = new StratumToGroupCache(compiled, room);
   }
 
+  /**
+   * Changes the room of windows. The one that it holds is added again only if it does not suit the
+   * new room, since shards move when nodes fail, and CPU is then short.
+   */
+  void resize(int newRoom) {
+    spare = newRoom < room ? Optional.empty() : spare;
+    room = newRoom;
+    groupCache.resize(newRoom);
+  }
+
+  private void dropUnlessSuited() {
+    if (sums != null && !sums.table().suits(room)) {
+      sums = null;
+    }
+  }
+
   WindowSums emptySums() {
     return emptySums(room);
   }
@@ -48,7 +64,11 @@ final class IncrementalWindowSums {
   /** Takes back the sums of a window that is published. The next window reuses their columns. */
   void release(WindowSums published) {
     groupCache.forgetAllBut(published.table().head());
-    spare = Optional.of(published.table()).filter(WindowStrata::hasTail);
+    keepAsSpare(published.table());
+  }
+
+  private void keepAsSpare(WindowStrata table) {
+    spare = Optional.of(table).filter(its -> its.hasTail() && its.room.units() <= room);
   }
 
   /** The sums of some partials, in less than the usual room. */
@@ -60,6 +80,7 @@ final class IncrementalWindowSums {
 
   /** Takes a window's partials so far. Readers begin the next window while this one still waits. */
   void offer(long ofWindowMs, List<Partial> partials) {
+    dropUnlessSuited();
     if (sums == null || ofWindowMs > windowMs + compiled.job().windowLengthMs()) {
       windowMs = ofWindowMs;
       offered = 0;
@@ -86,13 +107,15 @@ final class IncrementalWindowSums {
 
   /** Whether {@link #take} would carry on from what has been added. */
   boolean carriesOn(long ofWindowMs, List<Partial> chosen) {
-    return holds(ofWindowMs) && Set.copyOf(chosen).containsAll(sums.partials());
+    return holds(ofWindowMs)
+        && sums.table().suits(room)
+        && Set.copyOf(chosen).containsAll(sums.partials());
   }
 
   void forget(long ofWindowMs) {
     if (holds(ofWindowMs)) {
       lastTailStrata = tailStrata();
-      spare = Optional.of(sums.table()).filter(WindowStrata::hasTail);
+      keepAsSpare(sums.table());
       sums = null;
     }
   }

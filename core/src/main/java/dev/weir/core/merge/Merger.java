@@ -79,9 +79,15 @@ public final class Merger {
     due = new DueWindows(schedule, settings.waitsForAll(), windows, memory, awaited, startedMs);
   }
 
-  /** Gives it room beyond its memory, which only a merger that waits for all uses. */
+  /** Gives it room for the sums of partials beyond its memory. */
   public void spillsTo(SumsSpool sumsSpool) {
     memory.spillsTo(sumsSpool);
+  }
+
+  /** Gives it another share of its node's heap, as in its {@link Settings}. */
+  public void resize(int room, long maxBytes) {
+    running.resize(room);
+    memory.limitTo(maxBytes);
   }
 
   /** Tells it whether another replica is expected to publish. */
@@ -136,8 +142,12 @@ public final class Merger {
     transactionsCheckedToMs = timeMs;
   }
 
-  /** Takes the partial at an offset of the shard's partition of the partials topic. */
-  public void accept(Partial partial, long offset, long nowMs) {
+  /**
+   * Takes the partial at an offset of the shard's partition of the partials topic.
+   *
+   * @return false if it had no memory for the partial, whose input will be missing
+   */
+  public boolean accept(Partial partial, long offset, long nowMs) {
     nextOffset = offset + 1;
     long windowMs = partial.windowMs();
     if (settings.waitsForAll()) {
@@ -147,11 +157,11 @@ public final class Merger {
       }
     }
     if (windows.ledger.has(windowMs)) {
-      return;
+      return true;
     }
     if (memory.hasNoRoomFor(windowMs)) {
       leaveOut(partial, offset);
-      return;
+      return settings.waitsForAll() && !awaited.isTooLarge(windowMs);
     }
     windows.notePartitionsOf(partial);
     PendingWindow window = windows.get(windowMs);
@@ -166,6 +176,7 @@ public final class Merger {
     if (isNew && addsAtOnce(windowMs, nowMs)) {
       addWhatIsSure(windowMs, nowMs);
     }
+    return true;
   }
 
   /**
@@ -507,7 +518,7 @@ public final class Merger {
     if (window.draft == null
         && hasLongWindows()
         && learner.wants(windowMs)
-        && !memory.hasSpilled()
+        && !memory.hasSpilled(windowMs)
         && window.isFinished(windows.partitions)
         && running.carriesOn(windowMs, window.cover().partials())) {
       List<MergeDecision.Used> used = windows.used(windowMs);

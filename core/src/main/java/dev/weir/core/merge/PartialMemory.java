@@ -2,29 +2,51 @@ package dev.weir.core.merge;
 
 import dev.weir.core.sample.Partial;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Where a {@link Merger} puts its partials, and how many it may hold. With its oldest window it may
- * take half as much again as its limit, so that this one can always be published.
+ * Where a {@link Merger} puts its partials, and how many it may hold.
+ *
+ * <p>Each partial repeats its groups, so a window's partials grow with its events. Their sums stay
+ * in the heap up to a limit, and the rest are <i>spilled</i> to a {@link SumsSpool}. What spilled
+ * partials say of offsets stays in the heap too, and may take half as much again.
  */
 final class PartialMemory {
 
-  private final long maxBytes;
   private final boolean waitsForAll;
   private final PartialSlabs slabs = new PartialSlabs();
   private final Map<Long, Long> bytesByWindow = new HashMap<>();
+  private final Set<Long> spilledWindows = new HashSet<>();
   private SumsSpool spool = SumsSpool.NONE;
+  private long wantedMaxBytes;
+
+  /** Above what is wanted only while it holds more than that, from before the limit fell. */
+  private long maxBytes;
+
   private long oldestMs;
   private long bytes;
-  private boolean hasSpilled;
 
   PartialMemory(Merger.Settings settings, long oldestMs) {
-    maxBytes = settings.maxBytes();
+    maxBytes = wantedMaxBytes = settings.maxBytes();
     waitsForAll = settings.waitsForAll();
     this.oldestMs = oldestMs;
+  }
+
+  /** A lower limit costs no partial. It is reached as windows are released. */
+  void limitTo(long newMaxBytes) {
+    if (newMaxBytes < wantedMaxBytes) {
+      slabs.dropFree();
+    }
+    wantedMaxBytes = newMaxBytes;
+    approachWantedLimit();
+  }
+
+  private void approachWantedLimit() {
+    maxBytes = Math.max(wantedMaxBytes, Math.min(maxBytes, bytes));
   }
 
   void spillsTo(SumsSpool sumsSpool) {
@@ -65,16 +87,20 @@ final class PartialMemory {
    * @param beforeReuse is run before anything that a released window held is overwritten
    */
   Partial hold(Partial partial, long offset, Runnable beforeReuse) {
+    long windowMs = partial.windowMs();
     Partial held = partial;
     if (spills(partial)) {
       long id = partial.header().id();
-      held = partial.withSumsIn(sums -> spool.add(sums).or(() -> leaveInTopic(id, offset)));
-      hasSpilled = true;
-    } else if (bytesOf(partial.windowMs()) >= PartialSlabs.WORTHWHILE_BYTES) {
-      beforeReuse.run();
-      held = partial.withSumsMovedTo(length -> slabs.take(partial.windowMs(), length));
+      held =
+          partial.withSumsIn(sums -> spool.add(windowMs, sums).or(() -> leaveInTopic(id, offset)));
     }
-    count(held.windowMs(), held.bytes());
+    if (held.isSpilled()) {
+      spilledWindows.add(windowMs);
+    } else if (bytesOf(windowMs) >= PartialSlabs.WORTHWHILE_BYTES) {
+      beforeReuse.run();
+      held = partial.withSumsMovedTo(length -> slabs.take(windowMs, length));
+    }
+    count(windowMs, held.bytes());
     return held;
   }
 
@@ -87,11 +113,16 @@ final class PartialMemory {
     return found.filter(it -> it.header().id() == id).map(Partial::sumsAsBytes).orElse(new byte[0]);
   }
 
-  /** Half of the oldest window's extra memory is kept for the offsets of spilled partials. */
+  /**
+   * A later window spills at half the limit, so that it alone never makes the merger {@link
+   * #isFull}. A merger that waits for all reads such a window again instead.
+   */
   private boolean spills(Partial partial) {
-    return waitsForAll
-        && partial.windowMs() == oldestMs
-        && bytes + partial.bytes() - maxBytes > maxBytes / 4;
+    boolean isOverLimit = partial.bytes() > maxBytes - bytes;
+    return partial.windowMs() == oldestMs
+        ? isOverLimit
+        : !waitsForAll
+            && (isOverLimit || bytesOf(partial.windowMs()) + partial.bytes() > maxBytes / 2);
   }
 
   void discard(Partial held) {
@@ -107,20 +138,23 @@ final class PartialMemory {
     bytes -= bytesOf(windowMs);
     bytesByWindow.remove(windowMs);
     slabs.release(windowMs);
+    if (maxBytes > wantedMaxBytes) {
+      slabs.dropFree();
+    }
+    if (spilledWindows.remove(windowMs)) {
+      spool.release(windowMs);
+    }
+    approachWantedLimit();
   }
 
   /** Tells it that all windows before this one have been released. */
   void oldestIs(long windowMs) {
-    if (windowMs > oldestMs) {
-      spool.clear();
-      hasSpilled = false;
-    }
     oldestMs = windowMs;
   }
 
-  /** Whether some partials cannot be read once the oldest window is released. */
-  boolean hasSpilled() {
-    return hasSpilled;
+  /** Whether some of a window's partials cannot be read once it is released. */
+  boolean hasSpilled(long windowMs) {
+    return spilledWindows.contains(windowMs);
   }
 
   long bytes() {

@@ -36,6 +36,11 @@ final class PartialSlabs {
     return Optional.of(slab.slice(slab.position() - length, length));
   }
 
+  /** Leaves the slabs that no window holds to the collector. */
+  void dropFree() {
+    free.clear();
+  }
+
   /** What a window held stays as it is until the next {@link #take}. */
   void release(long windowMs) {
     free.poll(); // So what a burst took is given up in time.

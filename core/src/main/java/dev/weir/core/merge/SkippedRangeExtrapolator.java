@@ -10,7 +10,6 @@ import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Sources;
-import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -49,7 +48,6 @@ final class SkippedRangeExtrapolator {
 
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
-  private final Partial[] partials;
   private final KeyPartitioningDetector partitioning;
   private final SampledBlockLayout samples;
   private final BitSet thinReaders = new BitSet();
@@ -100,6 +98,7 @@ final class SkippedRangeExtrapolator {
   private final double[] worthSpread;
   private final int[] sourcesFed;
   private final WireReader[] cells = new WireReader[CELLS_LOADED_AHEAD];
+  private CellBlocks cellBlocks;
 
   /** Written only so that the compiler cannot drop the loads that bring cells into the cache. */
   @SuppressWarnings("unused")
@@ -108,7 +107,6 @@ final class SkippedRangeExtrapolator {
   SkippedRangeExtrapolator(CompiledJob compiled, CompiledJob.Output output, WindowSums sums) {
     confidence = ConfidenceConstants.stated(output.query().confidence());
     this.sums = sums;
-    partials = sums.partials().toArray(Partial[]::new);
     partitioning = sums.homes();
     samples = sums.samples();
     for (int n = 0; n < samples.size(); n++) {
@@ -169,6 +167,7 @@ final class SkippedRangeExtrapolator {
 
   /** Gives each group its extrapolations, and returns what they show of each source. */
   List<Clustering> extrapolate(List<GroupSums> groups) {
+    cellBlocks = new CellBlocks(sums.partials(), groups);
     groups.forEach(this::addToStatistics);
     Arrays.setAll(typicalEvent, source -> statistics[source].typicalEvent());
     groups.forEach(this::extrapolate);
@@ -310,8 +309,7 @@ final class SkippedRangeExtrapolator {
   private int openCells(StratumSums stratum, int first) {
     int count = Math.min(cells.length, stratum.cellsWithBlocks() - first);
     for (int i = 0; i < count; i++) {
-      cells[i] = partials[stratum.placeOf(first + i)].sums();
-      cells[i].skip(stratum.startOf(first + i));
+      cells[i] = cellBlocks.open(stratum, first + i);
     }
     int sum = 0;
     for (int i = 0; i < count; i++) {

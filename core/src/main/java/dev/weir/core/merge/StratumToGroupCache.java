@@ -73,7 +73,7 @@ final class StratumToGroupCache {
   private static final int FEW_MEMBERS = 2048;
 
   private final CompiledJob compiled;
-  private final int room;
+  private int room;
   private final Event fields;
   private final Map<Stratum, Member> members = new HashMap<>();
   private final Map<GroupKey, GroupKey> keys = new HashMap<>();
@@ -85,6 +85,10 @@ final class StratumToGroupCache {
     this.compiled = compiled;
     this.room = room;
     fields = new Event(compiled.job().fields().size());
+  }
+
+  void resize(int newRoom) {
+    room = newRoom;
   }
 
   /** Forgets all but a window's strata, if many others have come and gone. */

@@ -31,6 +31,8 @@ final class WindowSketches {
   /** By the number of each query that has any. */
   private final Map<Integer, QuerySketches> byQuery = new TreeMap<>();
 
+  private boolean hasEvicted;
+
   WindowSketches(CompiledJob compiled, int roomUnits, Optional<QueryGroupShare> share) {
     this.compiled = compiled;
     job = compiled.job();
@@ -49,6 +51,7 @@ final class WindowSketches {
     while (bytes() > mostBytes) {
       QuerySketches largest =
           Collections.max(byQuery.values(), Comparator.comparingLong(each -> each.held.bytes()));
+      hasEvicted = true;
       largest.shrinkTo((long) (KEPT_IN_AN_EVICTION * (double) largest.held.bytes()));
     }
   }
@@ -78,6 +81,10 @@ final class WindowSketches {
 
   private long bytes() {
     return COPIES * byQuery.values().stream().mapToLong(each -> each.held.bytes()).sum();
+  }
+
+  boolean hasEvicted() {
+    return hasEvicted;
   }
 
   long roomUnits() {

@@ -85,6 +85,7 @@ final class WindowStrata {
 
   private int strataInWholes = FIRST;
   private boolean hasBlocks;
+  private boolean hasHalvedRows;
   private double leastKeep = 1;
   private long rowsHeld;
   private long roomOfSketches;
@@ -178,6 +179,7 @@ final class WindowStrata {
   private void fitRowsInRoom() {
     while (room.isExceededBy(allRows()) && !rowCapacity.equals(Capacity.LEAST)) {
       rowCapacity = rowCapacity.halved();
+      hasHalvedRows = true;
       head().forEach(each -> each.shrinkRowsTo(rowCapacity));
       breakdowns.shrinkTo(rowCapacity, size() - FIRST);
       countRows();
@@ -434,6 +436,13 @@ final class WindowStrata {
 
   private long roomUsed() {
     return roomOfSketches + room.usedWith(tailStrata(), names.nameBytes());
+  }
+
+  /** Whether it fits in another room, and would keep no more in that than it has. */
+  boolean suits(int units) {
+    return units > room.units()
+        ? evicted.isEmpty() && !hasHalvedRows && !sketches.hasEvicted()
+        : units == room.units() || Math.max(roomUsed(), room.neededFor(allRows())) <= units;
   }
 
   /** A room that holds about half of it. The head of a small room takes half the units. */

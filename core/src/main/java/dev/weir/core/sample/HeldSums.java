@@ -87,16 +87,11 @@ sealed interface HeldSums {
     }
   }
 
-  /** Outside the heap. */
-  record Stored(Supplier<byte[]> store) implements HeldSums {
+  /** Outside the heap, apart from so many bytes that a merger copies back at the close. */
+  record Stored(Supplier<byte[]> store, int heapBytes) implements HeldSums {
     @Override
     public WireReader read() {
       return new WireReader(store.get());
-    }
-
-    @Override
-    public int heapBytes() {
-      return 0;
     }
 
     @Override

@@ -52,6 +52,11 @@ public final class Partial {
   /** Larger sums stay compressed until they are needed. */
   private static final int MOST_BYTES_UNPACKED = 64 << 10;
 
+  // At a close, a merger copies the block estimates of about so many strata, each of about so many
+  // bytes.
+  private static final int USUALLY_STUDIED = 1 << 14;
+  private static final int BYTES_OF_A_BLOCK = 16;
+
   private final Header header;
   private final EventCounts counts;
   private final List<SampledRange> ranges;
@@ -193,7 +198,16 @@ public final class Partial {
 
   /** The same partial with its sums handed to a store, which says how to get them back. */
   public Partial withSumsIn(Function<byte[], Optional<Supplier<byte[]>>> store) {
-    return store.apply(sumsAsBytes()).map(HeldSums.Stored::new).map(this::with).orElse(this);
+    byte[] plain = sumsAsBytes();
+    long blocks = ranges.isEmpty() ? 0 : ranges.get(ranges.size() - 1).block() + 1L;
+    long studied = Math.min(strata, USUALLY_STUDIED);
+    int copied = (int) Math.min(plain.length, BYTES_OF_A_BLOCK * blocks * studied);
+    return store.apply(plain).map(again -> with(new HeldSums.Stored(again, copied))).orElse(this);
+  }
+
+  /** Whether its sums are in such a store, from which each {@link #sums} reads them all. */
+  public boolean isSpilled() {
+    return sums instanceof HeldSums.Stored;
   }
 
   /** The same partial with its sums in some other memory, if that has room for so many bytes. */

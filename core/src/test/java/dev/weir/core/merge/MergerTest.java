@@ -321,7 +321,7 @@ class MergerTest {
       value = "Known issue: KNOWN-21, under --exact the offsets alone can fill a merger",
       withExceptions = AssertionError.class)
   void aMergerThatWaitsForAllPublishesAWindowOfAnySizeWhole() {
-    sendMoreThanFits(sums -> Optional.of(() -> sums));
+    sendMoreThanFits((windowMs, sums) -> Optional.of(() -> sums));
 
     assertThat(answer(0).reasons()).isEmpty();
   }

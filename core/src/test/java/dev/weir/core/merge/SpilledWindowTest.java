@@ -8,51 +8,135 @@ import dev.weir.core.merge.AdTraffic.Keys;
 import dev.weir.core.merge.AdTraffic.Shape;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A merger that waits for all has a fifth of the memory that each window's partials take. */
+/** A merger has a fifth of the memory that each window's partials take. */
 class SpilledWindowTest {
   private static final int PARTITIONS = 16;
+  private static final int WINDOWS = 2;
+  private static final long LATE_MS = window(100) + 5000;
 
-  private final AdJob job =
-      new AdJob(
-          new AdTraffic(Keys.SPREAD, Shape.STEADY, 500, PARTITIONS, 100_000, 1),
-          PARTITIONS,
-          Job.Bounds.LEARNED);
-  private final List<byte[]> spooled = new ArrayList<>();
+  private final List<Merger.Draft> wanted = new ArrayList<>();
+  private final List<Set<Result.Row>> wantedRows = new ArrayList<>();
   private final List<Partial> topic = new ArrayList<>();
+  private final Map<Long, List<byte[]>> spooled = new HashMap<>();
+  private AdJob job;
+  private long maxBytes;
+  private int readings;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 3, Integer.MAX_VALUE})
-  void itsResultsAreThoseOfAMergerWithRoomForAll(int partialsThatFitOnDisk) {
-    List<Merger.Draft> wanted = new ArrayList<>();
-    for (int n = 0; n < 2; n++) {
-      wanted.add(job.next(AdJob.Reading.ALL));
+  @CsvSource({"true,0", "true,3", "true,1000", "false,0", "false,3", "false,1000"})
+  void itsResultsAreThoseOfAMergerWithRoomForAll(boolean waitsForAll, int partialsOnDisk) {
+    read(500, AdJob.Reading.ALL);
+
+    assertPublishesAll(merger(waitsForAll, new Spool(partialsOnDisk)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 60_000})
+  void soAreItsBoundsOverSkippedInputForWhichItReadsEachPartialOnceMore(int campaigns) {
+    read(campaigns, (reader, step) -> 0.5);
+    maxBytes *= 7; // The notes on each cell's blocks stay in the heap.
+    Merger merger = merger(false, new Spool(0));
+
+    assertPublishesAll(merger);
+    assertThat(readings).isBetween(2, 2 * topic.size());
+  }
+
+  @Test
+  void aLongLiveWindowDoesNotMakeItGiveUpTheOneBefore() {
+    read(500, AdJob.Reading.ALL);
+    Merger merger = merger(false, new Spool(0));
+
+    IntStream.range(1, topic.size()).forEach(i -> merger.accept(topic.get(i), i, LATE_MS));
+
+    assertThat(merger.isFull()).isFalse();
+  }
+
+  @Test
+  void aLowerLimitCostsNoPartialAndHoldsFromTheNextWindow() {
+    read(500, AdJob.Reading.ALL);
+    Merger merger = merger(false, new Spool(0));
+    int room = wanted.get(0).sums().room();
+    merger.resize(room, 10 * maxBytes);
+    int half = topic.size() / WINDOWS;
+    IntStream.range(0, half - 1).forEach(i -> merger.accept(topic.get(i), i, LATE_MS));
+
+    merger.resize(room, maxBytes);
+    assertThat(merger.accept(topic.get(half - 1), half - 1, LATE_MS)).isTrue();
+    assertPublishes(merger, 0);
+
+    IntStream.range(half, topic.size()).forEach(i -> merger.accept(topic.get(i), i, LATE_MS));
+    assertThat(merger.bytesHeld()).isLessThan(maxBytes * 3 / 2);
+    assertPublishes(merger, 1);
+  }
+
+  @Test
+  void withNowhereToSpillItSaysWhichPartialsItLeavesOut() {
+    read(500, AdJob.Reading.ALL);
+    Merger merger = merger(false, SumsSpool.NONE);
+
+    assertThat(IntStream.range(0, topic.size() / WINDOWS))
+        .extracting(i -> merger.accept(topic.get(i), i, LATE_MS))
+        .startsWith(true)
+        .endsWith(false);
+  }
+
+  private void read(int campaigns, AdJob.Reading reading) {
+    var traffic = new AdTraffic(Keys.SPREAD, Shape.STEADY, campaigns, PARTITIONS, 100_000, 1);
+    job = new AdJob(traffic, PARTITIONS, Job.Bounds.LEARNED);
+    for (int n = 0; n < WINDOWS; n++) {
+      job.read(reading);
       topic.addAll(job.partials);
     }
-    long maxBytes = job.partials.stream().mapToLong(Partial::bytes).sum() / 5;
-    var settings = new Merger.Settings(0, true, wanted.get(0).sums().room(), maxBytes);
+    IntStream.range(0, topic.size()).forEach(i -> job.merger.accept(topic.get(i), i, LATE_MS));
+    for (int n = 0; n < WINDOWS; n++) {
+      wanted.add(job.merger.draft(window(n)));
+      wantedRows.add(rowsOf(wanted.get(n)));
+      job.merger.settle(job.merger.ledgerWith(window(n)), LATE_MS);
+    }
+    maxBytes = job.partials.stream().mapToLong(Partial::bytes).sum() / 5;
+  }
+
+  private Merger merger(boolean waitsForAll, SumsSpool spool) {
+    var settings = new Merger.Settings(0, waitsForAll, wanted.get(0).sums().room(), maxBytes);
     var ledger = PublicationLedger.startingAt(window(0));
     var merger = new Merger(job.compiled, settings, ledger, PARTITIONS, 0);
-    merger.spillsTo(new Spool(partialsThatFitOnDisk));
-    long nowMs = window(100) + 5000;
+    merger.spillsTo(spool);
+    return merger;
+  }
 
-    for (int n = 0; n < 2; n++) {
-      for (int i = (int) merger.rewind(nowMs).orElse(0); i < topic.size(); i++) {
-        merger.accept(topic.get(i), i, nowMs);
+  private void assertPublishesAll(Merger merger) {
+    for (int n = 0; n < WINDOWS; n++) {
+      int from = (int) merger.rewind(LATE_MS).orElse(n == 0 ? 0 : topic.size());
+      for (int i = from; i < topic.size(); i++) {
+        assertThat(merger.accept(topic.get(i), i, LATE_MS)).isTrue();
       }
       assertThat(merger.bytesHeld()).isLessThan(maxBytes * 3 / 2);
-      assertThat(merger.due(nowMs, nowMs)).contains(window(n));
-      assertThat(merger.draft(window(n)).result().answers().get(0).rows())
-          .containsExactlyInAnyOrderElementsOf(wanted.get(n).result().answers().get(0).rows());
-
-      merger.settle(merger.ledgerWith(window(n)), nowMs);
-      assertThat(spooled).isEmpty();
+      assertPublishes(merger, n);
     }
+  }
+
+  private void assertPublishes(Merger merger, int n) {
+    assertThat(merger.due(LATE_MS, LATE_MS)).contains(window(n));
+    assertThat(rowsOf(merger.draft(window(n)))).isEqualTo(wantedRows.get(n));
+
+    merger.settle(merger.ledgerWith(window(n)), LATE_MS);
+    assertThat(spooled).doesNotContainKey(window(n));
+  }
+
+  private static Set<Result.Row> rowsOf(Merger.Draft draft) {
+    return Set.copyOf(draft.result().answers().get(0).rows());
   }
 
   private final class Spool implements SumsSpool {
@@ -64,22 +148,27 @@ class SpilledWindowTest {
 
     @Override
     public Optional<Supplier<Optional<Partial>>> leaveInTopic(long offset) {
-      return Optional.of(() -> Optional.of(topic.get((int) offset)));
+      return Optional.of(
+          () -> {
+            readings++;
+            return Optional.of(topic.get((int) offset));
+          });
     }
 
     @Override
-    public Optional<Supplier<byte[]>> add(byte[] sums) {
-      int place = spooled.size();
+    public Optional<Supplier<byte[]>> add(long windowMs, byte[] sums) {
+      List<byte[]> file = spooled.computeIfAbsent(windowMs, any -> new ArrayList<>());
+      int place = file.size();
       if (place == room) {
         return Optional.empty();
       }
-      spooled.add(sums);
-      return Optional.of(() -> spooled.get(place));
+      file.add(sums);
+      return Optional.of(() -> spooled.get(windowMs).get(place));
     }
 
     @Override
-    public void clear() {
-      spooled.clear();
+    public void release(long windowMs) {
+      spooled.remove(windowMs);
     }
   }
 }

@@ -57,6 +57,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
+
+  /** A window's partials have no bound, and the temporary folder may be small, or in memory. */
+  private static final long MOST_SPOOLED_BYTES = 512 << 20;
+
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -116,7 +120,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     announcer = new ShardAnnouncer(context, shard);
     spool =
         new TopicBackedSpool(
-            new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir"))),
+            new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir")), MOST_SPOOLED_BYTES),
             () -> new TopicReader(context.kafka()),
             new TopicPartition(context.topics().partials(), shard));
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());

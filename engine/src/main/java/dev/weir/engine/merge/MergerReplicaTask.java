@@ -10,6 +10,7 @@ import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.RepeatedFailure;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
 
   private long changedMs;
   private long warnedMs;
+  private long warnedOfMemoryMs;
   private int lateInARow;
 
   MergerReplicaTask(
@@ -161,6 +163,18 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
         "Shard {} lacks the CPU for its partials, so some are left out and results are flagged"
             + " missing_input. Give the mergers more cores, or raise `shards:` in the job file",
         shard);
+  }
+
+  @Override
+  public void lacksMemory(long ofWindowMs) {
+    if (Math.abs(log.nowMs() - warnedOfMemoryMs) >= windowMs) {
+      warnedOfMemoryMs = log.nowMs();
+      LOG.warn(
+          "Shard {} lacks the memory for some partials of the window that starts at {}, so they"
+              + " are left out and its result is flagged missing_input. Give the mergers more heap",
+          shard,
+          Instant.ofEpochMilli(ofWindowMs));
+    }
   }
 
   @Override

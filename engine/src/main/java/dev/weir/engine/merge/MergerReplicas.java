@@ -88,6 +88,7 @@ public final class MergerReplicas implements AutoCloseable {
         (shard, nodes) -> {
           if (running.containsKey(shard)) {
             running.get(shard).replica().replicasAre(nodes);
+            running.get(shard).replica().resize(room, forPartials);
           } else {
             var settings = new Merger.Settings(shard, context.exact(), room, forPartials);
             running.put(shard, start(settings, nodes));

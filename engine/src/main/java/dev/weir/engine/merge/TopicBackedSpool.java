@@ -27,8 +27,8 @@ final class TopicBackedSpool implements SumsSpool {
   }
 
   @Override
-  public Optional<Supplier<byte[]>> add(byte[] sums) {
-    return local.add(sums);
+  public Optional<Supplier<byte[]>> add(long windowMs, byte[] sums) {
+    return local.add(windowMs, sums);
   }
 
   @Override
@@ -48,8 +48,18 @@ final class TopicBackedSpool implements SumsSpool {
   }
 
   @Override
+  public void release(long windowMs) {
+    local.release(windowMs);
+    closeReader();
+  }
+
+  @Override
   public void clear() {
     local.clear();
+    closeReader();
+  }
+
+  private void closeReader() {
     if (reader != null) {
       reader.close();
       reader = null;
