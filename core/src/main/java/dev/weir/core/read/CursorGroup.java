@@ -79,6 +79,9 @@ public final class CursorGroup {
 
   private static final long OVERDUE_SAVE_MS = 500;
 
+  /** The rest of a batch that fills more partials waits for the reader's other work. */
+  private static final int MOST_PARTS_AT_ONCE = 8;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A cursor that follows the log is never done, so a hole in its partition goes before it. */
@@ -393,20 +396,31 @@ public final class CursorGroup {
       cursor.leaveToRecount();
       return false;
     } else if (cursor.circularSample() != null) {
-      return cursor.takeSampled(batch, decodesAllOf(cursor), nowMs);
+      return cursor.takeSampled(batch, decodesAllOf(cursor), nowMs) && !partials.mustBeSent();
     } else if (waitsAtClose(cursor, batch, nowMs)) {
       cursor.closeBefore(batch, nowMs);
       return false;
     }
-    EventBatch part = BatchSlice.of(batch, cursor.position(), cursor.stopsAtOffset());
-    boolean taken = cursor.take(part, decodesAllOf(cursor), nowMs);
-    if (cursor.position() >= cursor.growth.visibleEnd()) {
-      cursor.timeShare.pace.forget();
-    }
-    if (partials.mustBeSent()) {
+    return takeInParts(cursor, batch, nowMs);
+  }
+
+  /** A batch that fills a partial goes on in the next. */
+  private boolean takeInParts(PartitionCursor cursor, EventBatch batch, long nowMs) {
+    for (int parts = 1; ; parts++) {
+      long from = cursor.position();
+      EventBatch part = BatchSlice.of(batch, from, cursor.stopsAtOffset());
+      boolean taken = cursor.take(part, decodesAllOf(cursor), nowMs);
+      if (cursor.position() >= cursor.growth.visibleEnd()) {
+        cursor.timeShare.pace.forget();
+      }
+      if (!partials.mustBeSent()) {
+        return taken;
+      }
       sendUnheld(nowMs);
+      if (taken || cursor.position() == from || cursor.isDone() || parts == MOST_PARTS_AT_ONCE) {
+        return taken;
+      }
     }
-    return taken;
   }
 
   /**

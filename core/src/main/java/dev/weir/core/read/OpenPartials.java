@@ -58,9 +58,6 @@ final class OpenPartials {
 
   private static final long MOST_DETAIL_BYTES = 4 << 20;
 
-  /** A smaller table overflows instead, or a flood would cost a partial for every few batches. */
-  private static final int LEAST_ROOM_WORTH_SENDING = 1 << 13;
-
   private static final class Window {
     final List<OffsetSpan> spans = new ArrayList<>();
     BatchScanner scanner;
@@ -127,11 +124,15 @@ final class OpenPartials {
     }
   }
 
-  /** Returns the offset that it read to, which is inside the batch if that took too long. */
+  /**
+   * Returns the offset that it read to, which is inside the batch if that took too long, or filled
+   * the partial.
+   */
   long read(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
     BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
-    EventBatch part = scanner.readPromptly(cursor.partition(), batch, decodesAll, false);
+    EventBatch part =
+        scanner.readPromptly(cursor.partition(), batch, decodesAll, false, () -> isFull(scanner));
     count(cursor, part, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
     if (decodesAll && jobSource == 0 && !cursor.timeShare.isLight) {
       // A reader that samples has no time to warm that code up, and is running it anyway.
@@ -144,7 +145,8 @@ final class OpenPartials {
   long readInRange(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
     BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
-    EventBatch part = scanner.readPromptly(cursor.partition(), batch, decodesAll, true);
+    EventBatch part =
+        scanner.readPromptly(cursor.partition(), batch, decodesAll, true, () -> isFull(scanner));
     scanners.throughput.countInRange(part.events());
     count(cursor, part, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
     return part.nextOffset();
@@ -231,9 +233,7 @@ final class OpenPartials {
   /** Whether the partials must be sent now, to keep memory bounded or to fit in a record. */
   boolean mustBeSent() {
     for (Window window : windows.values()) {
-      if (window.scanner != null
-          && (isAboutToOverflow(window.scanner)
-              || (scanners.sizeLimit.isNear(window.scanner) && cutsNoSampleShort()))) {
+      if (window.scanner != null && isFull(window.scanner)) {
         return true;
       }
     }
@@ -241,8 +241,9 @@ final class OpenPartials {
   }
 
   /** An overflow widens every row, whereas a merger that is short of room keeps the largest. */
-  private boolean isAboutToOverflow(BatchScanner scanner) {
-    return scanner.roomUsed() > Math.max(LEAST_ROOM_WORTH_SENDING, scanners.room * 7L / 8);
+  private boolean isFull(BatchScanner scanner) {
+    return scanner.roomOfAddedEvents() > scanners.fullRoom()
+        || (scanners.sizeLimit.isNear(scanner) && cutsNoSampleShort());
   }
 
   private boolean cutsNoSampleShort() {

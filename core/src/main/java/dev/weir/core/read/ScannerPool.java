@@ -103,7 +103,14 @@ final class ScannerPool implements SampleAllocation {
 
   void begin(BatchScanner scanner, long windowMs) {
     sizedWithoutPlan = false;
-    scanner.begin(windowMs, room, this);
+    // So it never overflows. The margin takes no more heap than the events of that step do.
+    int margin = BatchScanner.roomOfAStep(setup.compiled());
+    scanner.begin(windowMs, Math.max(room, fullRoom() + margin), this);
+  }
+
+  /** A partial that has used more room than this is sent before anything more is read. */
+  int fullRoom() {
+    return room - room / 8;
   }
 
   /** Follows the latest plan. Until there is one, it decodes no more than it has time for. */

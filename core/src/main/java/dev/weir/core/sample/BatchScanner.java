@@ -4,6 +4,7 @@ import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.group.GroupTable;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.EventColumns;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
 import dev.weir.core.scan.BatchSlice;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /**
@@ -52,12 +54,18 @@ public final class BatchScanner {
   public record Output(
       SamplingRecord samplingRecord, List<Partial> partials, Map<Integer, Integer> schemas) {}
 
-  /** How long one batch may take, or else a test of each offset, which may be null. */
-  private record Limit(long millis, LongPredicate fits) {
-    static final Limit NONE = new Limit(Long.MAX_VALUE, null);
+  /** A record whose items have more new strata with the longest names may overflow a partial. */
+  private static final int MOST_LONG_ITEMS = 2048;
 
-    /** How long one batch may keep a live reader from its other work. */
-    static final Limit OF_TIME = new Limit(1000, null);
+  /** How long one batch may keep a live reader from its other work. */
+  private static final long LONGEST_BATCH_MS = 1000;
+
+  /**
+   * What ends a batch early: its time, a test of each offset, or a test before each block. The
+   * tests may be null.
+   */
+  private record Limit(long millis, LongPredicate fits, BooleanSupplier isFull) {
+    static final Limit NONE = new Limit(Long.MAX_VALUE, null, null);
 
     EventBatch.Events on(EventBatch.Events events) {
       if (millis < Long.MAX_VALUE) {
@@ -245,7 +253,7 @@ public final class BatchScanner {
    */
   public EventBatch readWhileItFits(int partition, EventBatch part, int mostRoom) {
     LongPredicate fits = offset -> offset <= part.baseOffset() || roomOfStrata() <= mostRoom;
-    return scan(partition, part, true, null, new Limit(Long.MAX_VALUE, fits));
+    return scan(partition, part, true, null, new Limit(Long.MAX_VALUE, fits, null));
   }
 
   /** Reads a batch of a sampled range, which stays open until {@link #endRange}. */
@@ -254,15 +262,32 @@ public final class BatchScanner {
   }
 
   /**
-   * Like {@link #read} or {@link #readInRange}, but it leaves the end of a batch that takes long.
-   * It records what it did read, so replay needs no clock.
+   * Like {@link #read} or {@link #readInRange}, but it leaves the end of a batch that takes long,
+   * or that fills the partial. It records what it did read, so replay needs neither test.
    *
+   * @param isFull once true, the partial takes at most {@link #roomOfAStep} more
    * @return the part that it read
    */
   public EventBatch readPromptly(
-      int partition, EventBatch part, boolean decodesAll, boolean isInRange) {
-    return scan(
-        partition, part, decodesAll, isInRange ? openRange(partition) : null, Limit.OF_TIME);
+      int partition,
+      EventBatch part,
+      boolean decodesAll,
+      boolean isInRange,
+      BooleanSupplier isFull) {
+    var limit = new Limit(LONGEST_BATCH_MS, null, isFull);
+    return scan(partition, part, decodesAll, isInRange ? openRange(partition) : null, limit);
+  }
+
+  /**
+   * The most room that a partial takes between two tests of whether it is full: that of the two
+   * blocks that may be in hand, of the next, and of the rest of a record's items, if each event is
+   * of a new stratum.
+   */
+  public static int roomOfAStep(CompiledJob compiled) {
+    int items = compiled.job().mostItems();
+    int ofLongName = compiled.longestStratumBytes() / CertainSums.NAME_BYTES_PER_ROOM;
+    int inBlocks = 3 * EventColumns.MOST_ROWS;
+    return inBlocks + items + ofLongName * (inBlocks + Math.min(items, MOST_LONG_ITEMS));
   }
 
   private EventsAwaitingWeights openRange(int partition) {
@@ -318,6 +343,7 @@ public final class BatchScanner {
   /** Opens a batch, and gives the part of it that it read. */
   private EventBatch walk(int partition, EventBatch batch, boolean decodesAll, Limit limit) {
     EventBatch.Events events = limit.on(batch.open());
+    columns.earlyEnd.begin(batch, limit.isFull());
     decoder.holdUnknownSchemasIn(unknownSchemas);
     decoder.noteSchemasIn(schemas);
     if (decodesAll && hasNoUseForCells) {
@@ -330,7 +356,8 @@ public final class BatchScanner {
       sampler.scan(partition, each, decodesAll, certain.range);
       sampler.decoded = job.hasItems(job.sourceOf(partition)) ? decodedBefore : sampler.decoded;
     }
-    return BatchSlice.of(batch, batch.baseOffset(), events.stoppedAt());
+    long end = Math.min(events.stoppedAt(), columns.earlyEnd.offset());
+    return BatchSlice.of(batch, batch.baseOffset(), end);
   }
 
   private void countInvalid(EventJudge judged, int partition, long offset) {
@@ -420,11 +447,20 @@ public final class BatchScanner {
    * that of as many as have their heap. It is as full as any breakdown's table is.
    */
   public int roomUsed() {
+    return roomUsedWith(roomOfStrata());
+  }
+
+  /** The same without the events in hand, for which {@link #roomOfAStep} allows. */
+  public int roomOfAddedEvents() {
+    return roomUsedWith(certain.roomUsed() + roomOfSampledStrata());
+  }
+
+  private int roomUsedWith(int ofStrata) {
     long bytes = 0;
     for (SketchRecorder ofQuery : sketches) {
       bytes += ofQuery.bytes();
     }
-    int used = roomOfStrata() + (int) (bytes / heapBytesOfRoom);
+    int used = ofStrata + (int) (bytes / heapBytesOfRoom);
     for (BreakdownSums breakdown : certain.breakdowns) {
       used = Math.max(used, (int) ((long) room * breakdown.groups() / BreakdownSums.MOST_GROUPS));
     }

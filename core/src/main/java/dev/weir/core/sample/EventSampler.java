@@ -111,7 +111,7 @@ final class EventSampler {
     rowStream = SamplingStage.MERGE.stream(setup.seed(), partition);
     decodesAll = all;
     range = inRange;
-    while (events.next()) {
+    while (events.next() && !certain.earlyEnd.isBefore(events)) {
       if (!passOver(events)) {
         int count = ahead.take(events, all, decodeStream);
         if (all) {

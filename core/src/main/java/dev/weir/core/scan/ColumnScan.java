@@ -39,6 +39,9 @@ public final class ColumnScan {
 
   private static final byte[] NO_BYTES = {};
 
+  /** That of the batch in hand. Unless it is begun, every batch is read to its end. */
+  public final EarlyEnd earlyEnd = new EarlyEnd();
+
   private final Job job;
   private final Decoder decoder;
   private final EventJudge judge;
@@ -89,7 +92,7 @@ public final class ColumnScan {
     judge = new EventJudge(compiled, decoder);
     block = new ColumnBlock(compiled);
     key = new Event(job.fields().size());
-    items = job.hasItems() ? new ItemEvents(job) : null;
+    items = job.hasItems() ? new ItemEvents(job, earlyEnd) : null;
     gathers =
         rejoin == null
             && job.encodings().stream().allMatch(encoding -> encoding.registry().isEmpty())
@@ -161,7 +164,7 @@ public final class ColumnScan {
     long lastOffset =
         batch.events() >= FEWEST_EVENTS_OF_A_BLOCK ? batch.nextOffset() - 1 : Long.MAX_VALUE;
     decoder.beginBatch(block.paneStartMs, at);
-    while (at.next()) {
+    while (at.next() && !earlyEnd.isBefore(at)) {
       if (judge.isEvent(at)) {
         int firstRow = readStretch(at, stretch.take(at, partition));
         if (at.offset() >= lastOffset || !block.values.copyTexts(firstRow, block.rows)) {

@@ -36,6 +36,8 @@ final class ItemEvents implements EventBatch.Events {
   /** For a record that could not be unpacked. */
   private final ItemSplitter.Refused noValue;
 
+  private final EarlyEnd earlyEnd;
+
   private EventBatch.Events records;
   private ItemSplitter splitter;
   private int mostInStretch;
@@ -66,7 +68,8 @@ final class ItemEvents implements EventBatch.Events {
   private final Map<ByteBuffer, Optional<byte[]>> headers = new HashMap<>();
   private long offsetOfHeaders;
 
-  ItemEvents(Job job) {
+  ItemEvents(Job job, EarlyEnd earlyEnd) {
+    this.earlyEnd = earlyEnd;
     headerNames =
         Stream.concat(
                 job.fields().stream(),
@@ -103,7 +106,7 @@ final class ItemEvents implements EventBatch.Events {
   @Override
   public boolean next() {
     size = index = 0;
-    if (emptyRecords == 0 && nextItem == itemCount && nextRecord == recordCount && !takeRecords()) {
+    if (emptyRecords == 0 && nextItem == itemCount && !reachesRecord()) {
       letGo();
       return false;
     }
@@ -116,6 +119,17 @@ final class ItemEvents implements EventBatch.Events {
       moveTo(places, 0);
     }
     return true;
+  }
+
+  /** Goes to the next record, unless the batch ends before it. */
+  private boolean reachesRecord() {
+    if (nextRecord == recordCount && !takeRecords()) {
+      return false;
+    } else if (nextRecord == recordCount) {
+      return true; // A tombstone.
+    }
+    records.moveTo(unpacked, nextRecord);
+    return !earlyEnd.isBefore(records);
   }
 
   private boolean takeRecords() {
@@ -134,11 +148,13 @@ final class ItemEvents implements EventBatch.Events {
     return true;
   }
 
+  /** If the batch is to end early, the stretch ends with a record. */
   private void fill() {
+    boolean endsWithRecord = earlyEnd.isDue();
     for (int end = 0; size < mostInStretch && end < FULL_BYTES; ) {
       if (nextItem < itemCount) {
         end = copyItem(end);
-      } else if (nextRecord < recordCount) {
+      } else if (nextRecord < recordCount && !(endsWithRecord && size > 0)) {
         splitRecord();
       } else {
         return;

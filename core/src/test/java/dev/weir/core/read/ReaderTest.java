@@ -57,9 +57,9 @@ class ReaderTest {
 
   @Test
   void aPartialThatNearsTheLogsLimitIsSentAtOnce() {
-    reader.limitPartialsTo(100);
-    read(block(0, 5, window(0)), block(5, 9, window(0)));
-    assertThat(partials).hasSize(2);
+    reader.limitPartialsTo(2000); // At first, an event in hand counts as a stratum of 256 bytes.
+    read(block(0, 9, window(0)));
+    assertThat(partials).first().extracting(first -> first.spans().get(0).to()).isEqualTo(4L);
 
     read(block(9, 10, window(1)));
     assertExact(0, 0, 9);
