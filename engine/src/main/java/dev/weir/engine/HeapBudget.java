@@ -98,12 +98,44 @@ public record HeapBudget(
   }
 
   /**
-   * What mergers may hold of partials beyond their share. A node that does not read has room left
-   * over, and the partials of many readers are several times as large as their sums.
+   * How a node that merges divides its heap, in all shards together.
+   *
+   * @param sumsBytes for the room of live windows
+   * @param partialsBytes for the partials that do not spill
+   * @param recountBytes for the room of a recount
    */
-  public long spareBytesForPartials(Job job) {
-    long leftBytes = Math.max(0, usableBytes() - totalBytes(job));
-    return reads ? 0 : Math.min(leftBytes / 2, HeapShare.READERS_STRATA.of(sharedBytes()));
+  public record Merging(long sumsBytes, long partialsBytes, long recountBytes) {}
+
+  /**
+   * Divides the mergers' and the recount's shares, and what no use has asked for.
+   *
+   * <p>Live windows come first, since groups that do not fit lose their rows. Their peak takes the
+   * free heap, and then up to half of the partials' part, which only spill sooner. A recount's peak
+   * has what is left, and in less room it makes more passes. A node that does not read gives
+   * partials half of the rest, since those of many readers are several times as large as their
+   * sums.
+   *
+   * @param peakOverRoom as {@link dev.weir.core.merge.WindowRoom#peakOverRoom}
+   */
+  public Merging merging(Job job, double peakOverRoom) {
+    long halfBytes = bytes(HeapShare.MERGERS, job) / 2;
+    long freeBytes = Math.max(0, usableBytes() - totalBytes(job));
+    long sumsBytes = roomWithin(halfBytes, freeBytes + halfBytes / 2, peakOverRoom);
+    freeBytes += halfBytes - (long) (peakOverRoom * (double) sumsBytes);
+
+    long recountShare = bytes(HeapShare.RECOUNT, job);
+    long recountBytes = roomWithin(recountShare, Math.max(0, freeBytes), peakOverRoom);
+    if (job.recounts() != Job.Recounts.OFF) {
+      freeBytes += recountShare - (long) (peakOverRoom * (double) recountBytes);
+    }
+    long mostSpareBytes = reads ? 0 : HeapShare.READERS_STRATA.of(sharedBytes());
+    long spareBytes = freeBytes < 0 ? freeBytes : Math.min(freeBytes / 2, mostSpareBytes);
+    return new Merging(sumsBytes, halfBytes + spareBytes, recountBytes);
+  }
+
+  /** The room, of at most its share, whose peak fits in that share and so much more. */
+  private static long roomWithin(long shareBytes, long moreBytes, double peakOverRoom) {
+    return Math.min(shareBytes, (long) ((double) (shareBytes + moreBytes) / peakOverRoom));
   }
 
   /** The most that all of the node's tables take at once. */

@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.merge.WindowRoom;
 import dev.weir.core.recount.SchemaMiss;
 import dev.weir.engine.job.InputNumbering;
 import dev.weir.engine.job.JobHistoryFollower;
@@ -135,9 +136,10 @@ public record NodeContext(
     return manifest.isForeign(record);
   }
 
-  /** As {@link HeapBudget#spareBytesForPartials}. */
-  public long spareHeapForPartials() {
-    return heap.spareBytesForPartials(history.get().outline(history.get().latest()));
+  /** As {@link HeapBudget#merging}, for this version's windows. */
+  public HeapBudget.Merging heapForMerging() {
+    return heap.merging(
+        history.get().outline(history.get().latest()), WindowRoom.peakOverRoom(compiled()));
   }
 
   /** What a use may take of the heap, beside all that the job's latest version needs. */

@@ -73,6 +73,32 @@ class HeapBudgetTest {
         .isBetween(1900 * MIB, 2000 * MIB);
   }
 
+  @ParameterizedTest
+  @CsvSource({"400,false", "512,false", "1011,false", "8000,false", "1011,true", "4096,true"})
+  void thePeaksOfWindowsAndOfARecountFitBesideTheOtherUses(long heapMib, boolean hasEveryRole) {
+    var budget =
+        new HeapBudget(heapMib * MIB, hasEveryRole, true, hasEveryRole, OptionalLong.empty());
+    Job job = job(PLAIN, "all");
+    long others =
+        budget.totalBytes(job)
+            - budget.bytes(HeapShare.MERGERS, job)
+            - budget.bytes(HeapShare.RECOUNT, job);
+
+    HeapBudget.Merging heap = budget.merging(job, 3);
+
+    assertThat(others + 3 * (heap.sumsBytes() + heap.recountBytes()) + heap.partialsBytes())
+        .isLessThanOrEqualTo(budget.usableBytes() + 16);
+    assertThat(heap.partialsBytes()).isGreaterThan(budget.bytes(HeapShare.MERGERS, job) / 5);
+  }
+
+  @Test
+  void byDefaultThosePeaksCostNoRoom() {
+    HeapBudget budget = ofEveryRole(DEFAULT_MIB, OptionalLong.empty());
+
+    assertThat(budget.merging(job(PLAIN, "all"), 3))
+        .isEqualTo(new HeapBudget.Merging(1024 * MIB / 6, 1024 * MIB / 6, 1024 * MIB / 6));
+  }
+
   private static HeapBudget ofEveryRole(long heapMib, OptionalLong historyBytes) {
     return new HeapBudget(heapMib * MIB, true, true, true, historyBytes);
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The rows of one query in one shard's finished window, as flat columns by row number. Whatever
@@ -68,10 +69,24 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     return columns;
   }
 
+  /**
+   * Changes each of some rows. It keeps no objects, which take several times the heap of columns.
+   */
+  public static ResultRows mapped(
+      int measures, List<Result.Row> rows, UnaryOperator<Result.Row> change) {
+    ResultRows columns = new ResultRows(measures, rows.size());
+    rows.forEach(row -> columns.appendColumns(change.apply(row)));
+    return columns;
+  }
+
   public void append(Result.Row row) {
     if (given.size() == size()) {
       given.add(row);
     }
+    appendColumns(row);
+  }
+
+  private void appendColumns(Result.Row row) {
     byte[] name = GroupNames.spell(row.group());
     int number = append(name, 0, name.length, codeOf(new Flags(row.basis(), row.reasons())));
     for (int measure = 0; measure < measures(); measure++) {

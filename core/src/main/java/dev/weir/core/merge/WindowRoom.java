@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.GroupKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +75,19 @@ public final class WindowRoom {
     // Only half is charged, since the rows of several strata most often become one of the result.
     unitsPerBreakdownRow =
         Math.max(1.0 / BREAKDOWN_ROWS_PER_UNIT, (double) widestDivision / 2 / BYTES_PER_UNIT);
+  }
+
+  /**
+   * How many times the heap of its room a full window takes at its close. A breakdown's rows have
+   * that room again. Its wholes also fill the head, whose strata may be larger than their charge.
+   */
+  public static double peakOverRoom(CompiledJob compiled) {
+    if (compiled.outputs().stream().noneMatch(CompiledJob.Output::breakdown)) {
+      return 1;
+    }
+    WindowRoom room = new WindowRoom(compiled, 0);
+    long mostBytes = room.stratumBytes + Arrays.stream(room.rowBytes).asLongStream().sum();
+    return 2 * Math.max(1, (double) Math.min(mostBytes, MOST_BYTES_UNCHARGED) / BYTES_PER_UNIT);
   }
 
   private static long bytesOfTailGroup(CompiledJob.Output output) {

@@ -8,6 +8,7 @@ import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -32,7 +33,8 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
     if (query.measures().stream().noneMatch(job::isSigned)) {
       return new SignedSumAnswer(split, Map.of());
     }
-    List<Result.Row> rows = split.rows().stream().map(row -> joined(job, query, row)).toList();
+    ResultRows rows =
+        ResultRows.mapped(query.measures().size(), split.rows(), row -> joined(job, query, row));
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new HashMap<>();
     for (Measure sum : query.measures().stream().filter(Measure::isAdditive).toList()) {
@@ -51,7 +53,8 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
     if (split.unlisted().containsKey(Result.Unlisted.EVENTS)) {
       most.put(Result.Unlisted.EVENTS, split.unlisted().get(Result.Unlisted.EVENTS));
     }
-    boolean offTarget = rows.stream().anyMatch(r -> r.reasons().contains(Result.Reason.ACCURACY));
+    boolean offTarget =
+        rows.distinctFlags().stream().anyMatch(r -> r.reasons().contains(Result.Reason.ACCURACY));
     return new SignedSumAnswer(
         new Result.Answer(query, rows, most, flagged(split.reasons(), offTarget)), least);
   }

@@ -7,7 +7,7 @@ import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.WindowRoom;
 import dev.weir.core.slice.Gap;
-import dev.weir.engine.HeapShare;
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossWatcher;
@@ -81,9 +81,9 @@ public final class MergerReplicas implements AutoCloseable {
     if (collector.isEmpty() && !shards.isEmpty()) {
       collector = heapKeeper().map(task -> context.start("collector", task));
     }
-    long heapEach = context.heapFor(HeapShare.MERGERS) / Math.max(1, shards.size());
-    int room = roomIn(heapEach / 2);
-    long forPartials = heapEach / 2 + context.spareHeapForPartials() / Math.max(1, shards.size());
+    HeapBudget.Merging heap = context.heapForMerging();
+    int room = roomIn(heap.sumsBytes() / Math.max(1, shards.size()));
+    long forPartials = heap.partialsBytes() / Math.max(1, shards.size());
     shards.forEach(
         (shard, nodes) -> {
           if (running.containsKey(shard)) {

@@ -312,10 +312,9 @@ public final class ResultParts {
     }
     BitSet inDoubt = (BitSet) uncertain.clone();
     inDoubt.set(0, isSelective ? answer.rows().size() : 0);
-    List<Result.Row> widened = answer.rows().stream().map(doubted::widen).toList();
     return new ResultBlock(
         heading,
-        new ResultBlock.Rows(ResultRows.of(measures, widened), inDoubt),
+        new ResultBlock.Rows(ResultRows.mapped(measures, answer.rows(), doubted::widen), inDoubt),
         Optional.of(asCut).filter(any -> edges.isKnown()));
   }
 

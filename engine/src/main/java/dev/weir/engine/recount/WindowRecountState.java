@@ -20,7 +20,6 @@ import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.RecountUrgency;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.job.JobManifest;
@@ -280,7 +279,7 @@ final class WindowRecountState {
             .equals(inputId)) {
       return Optional.empty();
     }
-    int room = MergerReplicas.roomIn(context.heapFor(HeapShare.RECOUNT));
+    int room = MergerReplicas.roomIn(context.heapForMerging().recountBytes());
     var assembler =
         new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver));
     return assembler
