@@ -25,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +117,11 @@ class MovedJobIT {
         }
         assertThat(refusal(moved.startNode())).contains("has not finished");
       }
-      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("Loaded");
+      try (var producer = moved.kafka().patient().producer(Map.of())) {
+        producer.send(new ProducerRecord<>(moved.input(), new byte[] {0}, null)).get(); // No event.
+      }
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy)))
+          .contains("Loaded", "If it is a mirror");
       assertThat(Site.succeed(moved.start("totals load", "--from", copy))).contains("already has");
       assertThat(bill(moved, firstMs, savedMs)).isEqualTo(truth(savedMs));
 
@@ -143,6 +148,8 @@ class MovedJobIT {
           .untilAsserted(
               () -> assertThat(exact(totals(port, firstMs, endMs))).isEqualTo(truth(endMs)));
       assertThat(bill(moved, firstMs, endMs)).isEqualTo(truth(endMs));
+      assertThat(refusal(moved, "bill", range(moved, firstMs - 900_000, endMs)))
+          .contains("The job began at " + Instant.ofEpochMilli(firstMs));
       assertThat(refusal(moved, "recount", range(moved, firstMs, endMs)))
           .contains("another cluster");
       put(moved, limits, "c1", "{\"most\":1}");
@@ -194,7 +201,8 @@ class MovedJobIT {
       assertThat(site.run("totals save", "--to", folder.resolve("short")))
           .contains("1 windows await a correction");
       await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
-      Site.succeed(site.start("totals load", "--from", folder.resolve("short")));
+      assertThat(Site.succeed(site.start("totals load", "--from", folder.resolve("short"))))
+          .contains("Loaded");
 
       assertThat(refusal(site, "bill --query q", range(site, firstMs, untilMs)))
           .contains("another cluster");
@@ -246,7 +254,7 @@ class MovedJobIT {
 
       long endMs = awaitBill(moved, firstMs, Map.of("cahead", 14L, "cbehind", 7L));
       assertThat(refusal(moved, "recount --query once", range(moved, fromMs, endMs)))
-          .contains("drops copies of earlier events");
+          .contains("drops copies of earlier events", "weir totals load");
     }
   }
 
