@@ -15,7 +15,7 @@
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
 | QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
-| KNOWN-21 | Under `--exact`, partials' offsets alone can fill a merger | `MergerTest` |
+| KNOWN-21 | Partials' offsets, and the notes on those that skipped, can fill a merger, even under `--exact` | `MergerTest` |
 | BOUNDS-10 | A new job that is overloaded from its start has wide bounds | `LearnedBoundsTest`, `SkippedRangeBoundsTest`, `SkippedRangeCoverageTest` |
 | BOUNDS-13 | Totals over skipped input are wide until their recounts | `PacedCampaignTotalTest`, `SimulationIT` |
 | J-65 | A group that was partly evicted has a very high upper bound | `ManyGroupsTest` |
