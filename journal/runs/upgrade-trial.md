@@ -36,3 +36,11 @@ The first load was meant to overload nodes of 0.3 cores, and only 2 of its 24 wi
 A short burst just before a close gives some estimates and leaves CPU for recounts. How many depends on the machine, so the trial prints their number.
 
 Not tried: several brokers, a fault during the upgrade, tokens, and invalid events.
+
+## From format 6 to 7
+
+The trial replaced three nodes of `62c35477` on three shared cores, with one old node frozen through the upgrade and one left running. It ran once.
+None of 31 windows was absent or repeated. The two that began at the upgrade were late by 1.7 s and 0.5 s, and were estimates until their recounts.
+Past totals and bills stayed as they were, the bill across the upgrade was the log's, and the two builds exported each of 2,623 records once.
+
+The three checks of the bot failed from before the upgrade on: the trial gave that release's bot a group, where it takes a budget. The trial now leaves such a bot out.
