@@ -17,6 +17,9 @@ or was invalid, which a late counter did not report.
 | More strictly | A lower `max_items`, or lines, an array or one object in place of another of those | Vouches, but each invalid event may be late. A counter's record now has `events_invalid` | As before: the record is invalid |
 | Differently | Another format, list or Avro schema, or a Protobuf field with another number or type | Is none, so earlier totals have no upper bound and bills search the input | A record that had events and has none now is invalid (`OtherVersionSplitter`) |
 
+A reading of the fix found the mirror of it: late events in the *new* form. A bill searched later input only as its own version reads it. It now searches once more for each later form,
+and what a different version does count still counts in totals. A record that two forms both read is counted twice, which can only refuse a bill.
+
 A counter is also stricter if the limits of a field that it reads were narrowed.
 
 **Not chosen.**
@@ -28,4 +31,4 @@ A counter is also stricter if the limits of a field that it reads were narrowed.
 **Cost.** After a change of the third kind, earlier totals in event time have `high: null` until `weir accept --late-input`. After one of the second, junk that comes later
 is charged to them, since a count does not say why an event was invalid. Counts that 0.3.0 stored have no invalid events. Nothing changes for a reader.
 
-**Tests.** `ReadingChangeTest`, and `LateEventAccountTest.aVersionThatWouldNotNoticeTheOldRecordsVouchesForNone` and `aRecordThatOnlyALowerLimitRefusesMayBeLate`.
+**Tests.** `ReadingChangeTest`, `LateEventsAfterChangesIT.aBillFindsItIfItIsWrittenAsALaterVersionExpects`, and `LateEventAccountTest.aVersionThatWouldNotNoticeTheOldRecordsVouchesForNone` and `aRecordThatOnlyALowerLimitRefusesMayBeLate`.

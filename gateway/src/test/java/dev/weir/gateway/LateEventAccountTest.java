@@ -8,12 +8,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.LateCounter;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.sample.UnusedByGroup.Counts;
+import dev.weir.engine.job.UnverifiedWindows;
+import dev.weir.engine.job.UnverifiedWindows.Acceptance;
 import dev.weir.engine.result.UnusedGroupsRecord;
 import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.ResultStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -377,5 +380,14 @@ class LateEventAccountTest {
 
     assertThat(served.get(Served.PACING + "totals?job_version=3&" + range).json().get("rows"))
         .isEqualTo(served.get(Served.PACING + "totals?job_version=2&" + range).json().get("rows"));
+  }
+
+  @Test
+  void whatSuchAVersionDidCountStillCountsOnceTheRestIsAccepted() throws Exception {
+    publishAcross("", "format: avro\nregistry: http://localhost:1", count -> withLate(count, 900));
+    var acceptance = Acceptance.ofLateInput(START, START + 20 * WINDOW);
+    store.disbelieve(new UnverifiedWindows(List.of(), Set.of(acceptance)));
+
+    assertThat(highs()).containsExactly("1900", "901");
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
@@ -13,6 +14,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +47,7 @@ public final class ComposedWindowBill {
    * @param opensEventTime whether windows in event time open with it
    * @param closesEventTime whether windows in event time close with it, so that their late events
    *     may lie anywhere after it
+   * @param laterReadings how later versions with other encodings would find such late events
    */
   public record Part(
       long fromMs,
@@ -55,7 +58,11 @@ public final class ComposedWindowBill {
       boolean splitsPanes,
       boolean opensEventTime,
       boolean closesEventTime,
-      ExactTotals.Classifier classifier) {}
+      ExactTotals.Classifier classifier,
+      List<Reading> laterReadings) {}
+
+  /** How one version of the job tells which of the bill's windows an event is of. */
+  public record Reading(Job job, Query query, ExactTotals.Classifier classifier) {}
 
   private final JobVersions versions;
   private final String name;
@@ -262,6 +269,7 @@ public final class ComposedWindowBill {
     long toMs = Math.min(version.endMs(), WindowArithmetic.ceiling(windows.closeMs(), ownPaneMs));
     boolean splitsPanes = !inEventTime && !nearest.windows().fitsPanesOf(ownPaneMs);
     long paneMs = splitsPanes ? nearest.job().windowLengthMs() : ownPaneMs;
+    boolean closes = inEventTime && toMs >= windows.closeMs();
     return new Part(
         fromMs,
         toMs,
@@ -270,8 +278,23 @@ public final class ComposedWindowBill {
         inEventTime ? reading.job().windowLengthMs() : paneMs,
         splitsPanes,
         inEventTime && holdsTheOpening,
-        inEventTime && toMs >= windows.closeMs(),
-        windows.classifier(reading, undecided));
+        closes,
+        windows.classifier(reading, undecided),
+        closes ? laterReadings(windows, reading, toMs) : List.of());
+  }
+
+  /** A late event may be written as any later version expects. It gives one for each encoding. */
+  private List<Reading> laterReadings(BilledWindows windows, QueryVersion own, long sinceMs) {
+    Set<List<Encoding>> met = new HashSet<>(Set.of(own.job().encodings()));
+    List<Reading> readings = new ArrayList<>();
+    for (JobVersions.Version version : versions.between(sinceMs, Long.MAX_VALUE)) {
+      QueryVersion later = QueryVersion.in(version.compiled().job(), name).orElse(null);
+      if (later != null && later.query().isInEventTime() && met.add(later.job().encodings())) {
+        readings.add(
+            new Reading(later.job(), later.query().stated(), windows.classifier(later, Set.of())));
+      }
+    }
+    return readings;
   }
 
   /** Builds the rows from the totals of all the {@link #parts}. */

@@ -38,6 +38,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.decode.Decoders;
+import dev.weir.query.decode.ReadingChange;
 import dev.weir.query.json.VectorTrainer;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,6 +52,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -122,6 +124,7 @@ public final class TimeRangeRecount {
   private long patienceMs;
   private boolean opensEventTime;
   private boolean closesEventTime;
+  private List<ComposedWindowBill.Reading> laterReadings = List.of();
 
   /** By partition, the first offset that was read. */
   private final Map<Integer, Long> readFrom = new ConcurrentHashMap<>();
@@ -165,6 +168,7 @@ public final class TimeRangeRecount {
     patienceMs = longestWaitMs;
     opensEventTime = part.opensEventTime();
     closesEventTime = part.closesEventTime();
+    laterReadings = part.laterReadings();
   }
 
   /**
@@ -244,6 +248,17 @@ public final class TimeRangeRecount {
     Map<Integer, Long> wanted = new HashMap<>(starts);
     wanted.keySet().removeIf(p -> !Sources.has(sources(), job.sourceOf(p)));
     search(admin, toMs).addAfter(totals, wanted, MOST_THREADS);
+    for (ComposedWindowBill.Reading later : laterReadings) {
+      if (ReadingChange.changesForm(readingJob, query, later.job())) {
+        Job its = history.jobOf(later.job());
+        Supplier<ExactTotals> empty =
+            () ->
+                new ExactTotals(
+                    new CompiledJob(its), later.query(), Decoders.of(its), later.classifier());
+        new LateEventSearch(kafka, admin, history.partitions(), toMs, empty)
+            .addAfter(totals, wanted, MOST_THREADS);
+      }
+    }
     search(admin, toMs).noteDeletedAfter(totals, wanted);
     LaterInputGaps.since(kafka, admin, history, sources(), sinceMs).forEach(totals::note);
   }

@@ -20,8 +20,8 @@ import java.util.Set;
  * hold one, so each is either counted or charged to the range.
  *
  * <p>Each later version of the job needs a <i>witness</i> that counted what came while it held.
- * That is its {@link LateCounter} for the query, or failing that the query itself. Neither is one
- * if it reads the input {@linkplain ReadingChange#DIFFERENT differently}. A version with no
+ * That is its {@link LateCounter} for the query, or failing that the query itself. Neither is
+ * enough if it reads the input {@linkplain ReadingChange#DIFFERENT differently}. A version with no
  * witness, a lost result, a count that lacks stragglers, and missing input of unknown size each
  * leave the range with no upper bound. Times here are by the log's clock, and positions are those
  * of a witness's windows. Guarded by the {@link ResultStore}.
@@ -168,10 +168,9 @@ final class LateEventAccount {
           counter
               .map(its -> catalog.history(its.query()))
               .or(() -> lineage.inVersion(version))
-              .filter(any -> reading != ReadingChange.DIFFERENT)
               .map(history -> new Witness(history, counter));
       found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
-      if (found.isEmpty()) {
+      if (found.isEmpty() || reading == ReadingChange.DIFFERENT) {
         noteUnwitnessed(version, catalog.firstWindowMs(version));
       } else if (reading == ReadingChange.STRICTER
           || (own.jobVersion() < version && found.get().isStricterThan(own))) {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.job.JobManifest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -102,9 +103,29 @@ class LateEventsAfterChangesIT {
     assertThat(bill()).contains("--accept late_input");
   }
 
+  @Test
+  void aBillFindsItIfItIsWrittenAsALaterVersionExpects() throws Exception {
+    String listed =
+        site.jobText()
+            .replace(
+                "fields: {made: {type: timestamp}}",
+                "each: sales[]\n    max_items: 9\n    fields: {made: {type: timestamp, path: 'sales[].made'}}");
+    Site.succeed(site.start("apply", "--job", site.write("listed.yaml", listed)));
+    site.awaitWindowsPast(
+        JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+
+    send("{\"sales\":[{\"made\":%d},{\"made\":%<d}]}".formatted(windowMs));
+
+    assertThat(bill()).contains("There is no bill", "2 events are left out");
+  }
+
   private void sendALateEvent() throws Exception {
+    send("{\"made\":" + windowMs + "}");
+  }
+
+  private void send(String value) throws Exception {
     try (var producer = Impressions.producer(Map.of())) {
-      producer.send(new ProducerRecord<>(site.input(), "{\"made\":" + windowMs + "}")).get();
+      producer.send(new ProducerRecord<>(site.input(), value)).get();
     }
   }
 

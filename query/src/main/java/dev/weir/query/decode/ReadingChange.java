@@ -36,6 +36,23 @@ public enum ReadingChange {
         .orElse(ALIKE);
   }
 
+  /**
+   * Whether some source of a query is written in another form for one version than for the other. A
+   * limit is no part of the form.
+   */
+  public static boolean changesForm(Job written, Query query, Job read) {
+    return of(written, query, read) == DIFFERENT
+        || IntStream.range(0, written.sources().count())
+            .filter(source -> Sources.has(written.sourcesOf(query), source))
+            .anyMatch(
+                source ->
+                    !splitAlike(written.encodings().get(source), read.encodings().get(source)));
+  }
+
+  private static boolean splitAlike(Encoding written, Encoding read) {
+    return written.each().map(Each::path).equals(read.each().map(Each::path));
+  }
+
   static ReadingChange of(Encoding written, Encoding read) {
     if (written.kind() != read.kind()
         || !listsOf(written).equals(listsOf(read))
@@ -43,9 +60,7 @@ public enum ReadingChange {
       return DIFFERENT;
     }
     // A line is no array, and one object is not several lines.
-    boolean takesAll =
-        written.each().map(Each::path).equals(read.each().map(Each::path))
-            && mostItems(written) <= mostItems(read);
+    boolean takesAll = splitAlike(written, read) && mostItems(written) <= mostItems(read);
     return takesAll ? ALIKE : STRICTER;
   }
 
