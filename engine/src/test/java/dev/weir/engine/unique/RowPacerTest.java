@@ -30,7 +30,9 @@ class RowPacerTest {
       sent += Math.min(FIRST_ROWS, rows - sent);
     }
     assertThat(pacer.isCutShort()).isEqualTo(sent < rows);
-    drain.run();
+    if (queuedRows > 0) {
+      drain.run();
+    }
     return sent;
   }
 
