@@ -32,7 +32,7 @@ public final class SlowRequests {
   static final int MOST_DOUBLINGS = 3;
 
   /** A broker must not time a write out while its client is still waiting. */
-  static final int LONGEST_WRITE_MS = (int) (2 * QUIET_CONNECTION_MS << MOST_DOUBLINGS);
+  static final int LONGEST_WRITE_MS = (int) ((2 * QUIET_CONNECTION_MS) << MOST_DOUBLINGS);
 
   private static final long LOOK_EVERY_MS = 50;
   private static final long KEPT_FOR_MS = 150;

@@ -13,8 +13,7 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
   private static final long TIMEOUT_MS = 1500;
   private static final long STEP_MS = 50;
   private static final long FOR_EVER_MS = 600_000;
-  private static final LongUnaryOperator NEVER = waitedMs -> waitedMs;
-  private static final LongUnaryOperator JUST_NOW = waitedMs -> 0;
+  private static final LongUnaryOperator NEVER = LongUnaryOperator.identity();
 
   private final SlowRequests rule = new SlowRequests(this, this, TIMEOUT_MS);
   private long nowMs = 1_000_000;
@@ -26,12 +25,12 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
 
   @Test
   void aWriteIsKeptWhileItsBrokerAnswersOthersAndStillLeads() {
-    assertThat(givenUpAfterMs(NEVER, JUST_NOW)).isBetween(15_000L, 15_300L);
+    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(15_000L, 15_300L);
   }
 
   @Test
   void anAnswerThatKeepsComingIsNeverGivenUp() {
-    assertThat(givenUpAfterMs(JUST_NOW, JUST_NOW)).isEqualTo(FOR_EVER_MS);
+    assertThat(givenUpAfterMs(waitedMs -> 0, waitedMs -> 0)).isEqualTo(FOR_EVER_MS);
   }
 
   @Test
@@ -43,16 +42,16 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
   void aLeaderThatAnswersIsLeftAsSoonAsItIsKnownToBeReplaced() {
     replacedAfterMs = 3000;
 
-    assertThat(givenUpAfterMs(NEVER, JUST_NOW)).isBetween(3000L, 3200L);
+    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(3000L, 3200L);
   }
 
   @Test
   void eachResendDoublesTheWaitUntilAllHasBeenWellForAWhile() {
-    givenUpAfterMs(NEVER, JUST_NOW);
-    assertThat(givenUpAfterMs(NEVER, JUST_NOW)).isBetween(30_000L, 30_300L);
-    assertThat(givenUpAfterMs(NEVER, JUST_NOW)).isBetween(60_000L, 60_300L);
-    givenUpAfterMs(NEVER, JUST_NOW);
-    assertThat(givenUpAfterMs(NEVER, JUST_NOW)).isLessThan(SlowRequests.LONGEST_WRITE_MS);
+    givenUpAfterMs(NEVER, waitedMs -> 0);
+    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(30_000L, 30_300L);
+    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(60_000L, 60_300L);
+    givenUpAfterMs(NEVER, waitedMs -> 0);
+    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isLessThan(SlowRequests.LONGEST_WRITE_MS);
 
     nowMs += 60_000;
 
@@ -61,7 +60,7 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
 
   @Test
   void aSlowRequestCostsTwoChecksASecond() {
-    long waitedMs = givenUpAfterMs(NEVER, JUST_NOW);
+    long waitedMs = givenUpAfterMs(NEVER, waitedMs -> 0);
 
     assertThat((long) questions).isBetween(1L, 2 * waitedMs / 1000 + 1);
   }
