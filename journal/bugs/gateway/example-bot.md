@@ -19,6 +19,8 @@ A throwaway simulation ran the bot's `decide` on ten opportunities a second, wit
 | The same with one restart | 144.6% | 104.4% | 17 | 0 |
 | 200 with windows of a minute | 150.8% | 100.9% | 29 | 0 |
 
+On real processes, one trial with the new bot spent 100.3% at most, and passed every check.
+
 **Cost.** A bot that starts in the middle of a period bids less for a few windows. No run spent under 99.7%.
 
 **Not changed.** K-46 also had 1,741 `maybe` alerts at once. When a burst's window is busier than all others and partly unread, nothing shows whose its events were, so every `pace` must allow for them.
