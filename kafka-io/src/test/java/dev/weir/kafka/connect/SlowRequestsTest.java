@@ -25,12 +25,12 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
 
   @Test
   void aWriteIsKeptWhileItsBrokerAnswersOthersAndStillLeads() {
-    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(15_000L, 15_300L);
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(15_000L, 15_300L);
   }
 
   @Test
   void anAnswerThatKeepsComingIsNeverGivenUp() {
-    assertThat(givenUpAfterMs(waitedMs -> 0, waitedMs -> 0)).isEqualTo(FOR_EVER_MS);
+    assertThat(givenUpAfterMs(anyMs -> 0, anyMs -> 0)).isEqualTo(FOR_EVER_MS);
   }
 
   @Test
@@ -42,16 +42,16 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
   void aLeaderThatAnswersIsLeftAsSoonAsItIsKnownToBeReplaced() {
     replacedAfterMs = 3000;
 
-    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(3000L, 3200L);
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(3000L, 3200L);
   }
 
   @Test
   void eachResendDoublesTheWaitUntilAllHasBeenWellForAWhile() {
-    givenUpAfterMs(NEVER, waitedMs -> 0);
-    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(30_000L, 30_300L);
-    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isBetween(60_000L, 60_300L);
-    givenUpAfterMs(NEVER, waitedMs -> 0);
-    assertThat(givenUpAfterMs(NEVER, waitedMs -> 0)).isLessThan(SlowRequests.LONGEST_WRITE_MS);
+    givenUpAfterMs(NEVER, anyMs -> 0);
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(30_000L, 30_300L);
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(60_000L, 60_300L);
+    givenUpAfterMs(NEVER, anyMs -> 0);
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isLessThan(SlowRequests.LONGEST_WRITE_MS);
 
     nowMs += 60_000;
 
@@ -60,7 +60,7 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
 
   @Test
   void aSlowRequestCostsTwoChecksASecond() {
-    long waitedMs = givenUpAfterMs(NEVER, waitedMs -> 0);
+    long waitedMs = givenUpAfterMs(NEVER, anyMs -> 0);
 
     assertThat((long) questions).isBetween(1L, 2 * waitedMs / 1000 + 1);
   }
