@@ -96,7 +96,7 @@ class SchemaRegistryIT {
           .filteredOn(window -> window.windowEnd() > laterMs && window.events() > 0)
           .as("events with a known schema are still read")
           .isNotEmpty()
-          .allMatch(window -> window.reasons().isEmpty());
+          .allMatch(window -> List.copyOf(window.reasons()).equals(List.of("unconfirmed_schema")));
 
       registry.failWith(0);
       long healedMs = System.currentTimeMillis();
