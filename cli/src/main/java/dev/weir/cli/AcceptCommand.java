@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -80,7 +81,8 @@ final class AcceptCommand implements Callable<Integer> {
       acceptResults(kafka, unverified, fromMs, endMs);
       return 0;
     } else if (isOfLateInput) {
-      acceptLateInput(kafka, fromMs, Math.min(endMs, System.currentTimeMillis()));
+      acceptLateInput(
+          kafka, fromMs, Math.min(endMs, byLogClock(kafka, (admin, clock) -> clock.nowMs())));
       return 0;
     }
     List<InputDoubt> accepted = accept(kafka, fromMs, endMs);
@@ -145,22 +147,34 @@ final class AcceptCommand implements Callable<Integer> {
   }
 
   private List<InputDoubt> accept(KafkaSettings kafka, long fromMs, long endMs) {
+    Job job = jobOptions.manifest(kafka).job();
+    return byLogClock(
+        kafka,
+        (admin, clock) -> {
+          try (var input =
+              new InputInspection(
+                  kafka, admin, job, sourcesLeft(admin, job), clock::nowMs, PATIENCE)) {
+            acceptSchemas(kafka, fromMs, endMs);
+            List<InputDoubt> accepted = input.accept(fromMs, endMs);
+            if (input.isMoving()) {
+              System.err.println(
+                  "weir: No node has run since the load, so the time from now until one does will be in"
+                      + " doubt too. Accept that once they run.");
+            }
+            return accepted;
+          }
+        });
+  }
+
+  /** This machine's clock may be ahead, and would then accept losses that have yet to happen. */
+  private <T> T byLogClock(KafkaSettings kafka, BiFunction<Admin, LogClock, T> action) {
     JobManifest manifest = jobOptions.manifest(kafka);
-    Job job = manifest.job();
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
+      LogClock clock = InputSourceFactory.clock(kafka, admin, manifest.job(), manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
-      try (var input =
-          new InputInspection(kafka, admin, job, sourcesLeft(admin, job), clock::nowMs, PATIENCE)) {
+      try {
         clock.awaitFirstReading();
-        acceptSchemas(kafka, fromMs, endMs);
-        List<InputDoubt> accepted = input.accept(fromMs, endMs);
-        if (input.isMoving()) {
-          System.err.println(
-              "weir: No node has run since the load, so the time from now until one does will be in"
-                  + " doubt too. Accept that once they run.");
-        }
-        return accepted;
+        return action.apply(admin, clock);
       } finally {
         ticking.abandon();
       }

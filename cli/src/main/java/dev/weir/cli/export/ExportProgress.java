@@ -4,6 +4,8 @@ import static dev.weir.kafka.KafkaFutures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.cli.export.ResultFlattener.Row;
+import dev.weir.core.job.SetupException;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.probe.ProvenAdmin;
@@ -34,6 +36,7 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
  * added. That keeps its rows in order, and its place in the last of them.
  */
 final class ExportProgress {
+  private final String job;
   private final String into;
   private final int partitions;
 
@@ -50,10 +53,12 @@ final class ExportProgress {
 
   /** It goes on from the group's offsets, until it has {@linkplain #followRows seen the rows}. */
   ExportProgress(
+      String job,
       String into,
       int partitions,
       Map<TopicPartition, Long> keys,
       Map<TopicPartition, OffsetAndMetadata> saved) {
+    this.job = job;
     this.into = into;
     this.partitions = partitions;
     this.keys = keys;
@@ -66,7 +71,12 @@ final class ExportProgress {
 
   /** Finds out where to go on, once every earlier export is fenced. */
   static ExportProgress find(
-      KafkaSettings kafka, String group, Set<TopicPartition> sources, String into, int partitions) {
+      KafkaSettings kafka,
+      String job,
+      String group,
+      Set<TopicPartition> sources,
+      String into,
+      int partitions) {
     try (Admin admin = ProvenAdmin.of(kafka)) {
       var names = sources.stream().map(TopicPartition::topic).distinct().toList();
       var topics = await(admin.describeTopics(names).allTopicNames());
@@ -77,7 +87,7 @@ final class ExportProgress {
       }
       // A consumer would wait for ever if Kafka has forgotten a transaction among the offsets.
       var saved = await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
-      var progress = new ExportProgress(into, partitions, keys, saved);
+      var progress = new ExportProgress(job, into, partitions, keys, saved);
       progress.next.forEach(
           (source, at) -> {
             if (at.offset() > 0 && at.offset() < start(admin, source)) {
@@ -108,6 +118,12 @@ final class ExportProgress {
   void followRows(IntFunction<PartitionTail> tails) {
     List<LastRow> rows =
         IntStream.range(0, partitions).mapToObj(p -> LastRow.read(tails.apply(p), keys)).toList();
+    if (rows.stream().flatMap(row -> row.job().stream()).anyMatch(its -> !its.equals(job))) {
+      throw new SetupException(
+          ("Topic %s has the rows of another job, or of this one before it was loaded, and new rows"
+                  + " would not replace them all. Name another topic, and table, with --into.")
+              .formatted(into));
+    }
     homeByShard.replaceAll((shard, usual) -> homeOf(shard, usual, rows));
     for (TopicPartition source : keys.keySet()) {
       LastRow home = rows.get(homeOf(source));
@@ -162,7 +178,7 @@ final class ExportProgress {
         .forEach(source -> feeding.put(keys.get(source), next.get(source)));
     var made = new ProducerRecord<>(into, partition, row.key().getBytes(UTF_8), row.valueBytes());
     made.headers().add(LastRow.HEADER, SourcePosition.toHeader(feeding));
-    return made;
+    return JobIdHeader.mark(made, job);
   }
 
   /** Takes note of where a row was written. For any thread. */

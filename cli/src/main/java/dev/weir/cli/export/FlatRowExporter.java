@@ -108,8 +108,10 @@ public final class FlatRowExporter implements AutoCloseable {
         sources.add(new TopicPartition(topics.corrections(), shard));
       }
     }
+    String job = rows.freshHistory().first().id();
     var progress =
-        ExportProgress.find(kafka, group.groupId(), sources, into, writer.leaders(into).size());
+        ExportProgress.find(
+            kafka, job, group.groupId(), sources, into, writer.leaders(into).size());
     reader.begin(sources, source -> progress.next(source).offset());
     for (TopicPartition source : sources) {
       torn.put(source, new TornWindows(progress.next(source), () -> reader.start(source)));

@@ -1,10 +1,12 @@
 package dev.weir.cli.export;
 
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.follow.PartitionTail;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -16,11 +18,13 @@ import org.apache.kafka.common.header.Header;
  * @param offset -1 if there is none
  * @param positions what its header says of each source
  * @param isSilent whether there were rows, of which none says anything
+ * @param job the id of the job that it came from, which an earlier release did not write
  */
 record LastRow(
     long offset,
     Map<TopicPartition, SourcePosition> positions,
     boolean isSilent,
+    Optional<String> job,
     PartitionTail tail) {
 
   static final String HEADER = "weir.exported";
@@ -36,7 +40,12 @@ record LastRow(
             .map(header -> SourcePosition.inHeader(header, keys))
             .orElse(Map.of());
     boolean isSilent = positions.isEmpty() && (last.isPresent() || tail.start() > 0);
-    return new LastRow(last.map(ConsumerRecord::offset).orElse(-1L), positions, isSilent, tail);
+    return new LastRow(
+        last.map(ConsumerRecord::offset).orElse(-1L),
+        positions,
+        isSilent,
+        last.flatMap(JobIdHeader::of),
+        tail);
   }
 
   /** The sum of its offsets in a shard's sources, or -1 if it does not speak of that shard. */

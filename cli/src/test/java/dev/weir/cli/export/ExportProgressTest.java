@@ -1,9 +1,11 @@
 package dev.weir.cli.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.weir.cli.export.ResultFlattener.Row;
+import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.follow.TopicReader;
@@ -97,8 +99,21 @@ class ExportProgressTest {
     assertThat(start(2).next(SECOND).offset()).isEqualTo(goesOnAt);
   }
 
+  @Test
+  void aTopicWithTheRowsOfAnotherJobIsRefused() {
+    export(start("removed", 1), SECOND, 50);
+
+    assertThatThrownBy(() -> start("loaded", 1))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("rows of another job");
+  }
+
   private ExportProgress start(int partitions) {
-    var progress = new ExportProgress("rows", partitions, KEYS, Map.copyOf(saved));
+    return start("job", partitions);
+  }
+
+  private ExportProgress start(String job, int partitions) {
+    var progress = new ExportProgress(job, "rows", partitions, KEYS, Map.copyOf(saved));
     progress.followRows(
         p -> {
           var output = new TopicPartition("rows", p);

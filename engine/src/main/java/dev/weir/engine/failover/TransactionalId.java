@@ -7,9 +7,11 @@ import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -107,11 +109,26 @@ public final class TransactionalId implements FencedWriter.Id {
     this.kafka = kafka;
     this.admin = admin;
     this.partitions = List.copyOf(partitions);
-    generations =
-        IntStream.range(0, GENERATIONS)
-            .mapToObj(n -> n == 0 ? name : WriterIds.sibling(name, Integer.toString(n)))
-            .toList();
+    generations = generationsOf(name);
     probe = WriterIds.sibling(name, "probe");
+  }
+
+  private static List<String> generationsOf(String name) {
+    return IntStream.range(0, GENERATIONS)
+        .mapToObj(n -> n == 0 ? name : WriterIds.sibling(name, Integer.toString(n)))
+        .toList();
+  }
+
+  /** Fences each generation of some ids that Kafka knows, and shows to this principal. */
+  static void fenceUsed(Admin admin, List<String> names) {
+    Set<String> used = new HashSet<>();
+    await(admin.listTransactions().all()).forEach(each -> used.add(each.transactionalId()));
+    List<String> ids =
+        names.stream()
+            .flatMap(name -> generationsOf(name).stream())
+            .filter(used::contains)
+            .toList();
+    await(admin.fenceProducers(ids).all());
   }
 
   /** Makes it also mend what a power cut has left open of ids whose work it has taken on. */

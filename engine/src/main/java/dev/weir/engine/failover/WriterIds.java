@@ -1,8 +1,10 @@
 package dev.weir.engine.failover;
 
+import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -94,6 +96,28 @@ public final class WriterIds {
             topics.ofVersion(topics.jobVersion() + 1).ledger(),
             topics.job());
     return new TransactionalId(kafka, admin, topics.changeTransactionalId(), written);
+  }
+
+  /**
+   * Fences all who write a job's outputs. A node that is frozen would otherwise keep its claims
+   * through the job's removal, and commit into the topics of the next job with that name.
+   */
+  public static void fenceAll(Admin admin, TopicNames topics, JobHistory history) {
+    List<String> names =
+        new ArrayList<>(
+            List.of(
+                nameOfComposers(topics, false),
+                nameOfComposers(topics, true),
+                nameOfUniquePublishers(topics),
+                topics.recountTransactionalId(),
+                topics.alertTransactionalId()));
+    for (int shard = 0; shard < history.latest().shards(); shard++) {
+      names.add(nameOfLateMarkers(topics, shard));
+      for (JobManifest version : history.unfinished()) {
+        names.add(nameOfMergers(version.namesIn(topics), shard));
+      }
+    }
+    TransactionalId.fenceUsed(admin, names);
   }
 
   /**

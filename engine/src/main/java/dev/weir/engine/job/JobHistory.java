@@ -205,15 +205,20 @@ public final class JobHistory {
    * @throws SetupException if that is of another job
    */
   JobHistory including(JobHistory other) {
+    requireSameJob(other);
+    numbering.take(other.numbering);
+    return other.versions.stream()
+        .reduce(with(other.accepted), JobHistory::plus, (first, second) -> second);
+  }
+
+  /** A loaded copy is another job, though its first version is numbered as this one's next. */
+  void requireSameJob(JobHistory other) {
     if (!first().isSameAs(other.first())) {
       throw new SetupException(
           ("The job '%s' was deleted while this node ran it, and another has begun under that name."
                   + " Start this node again to join the new one.")
               .formatted(job(first()).namespace()));
     }
-    numbering.take(other.numbering);
-    return other.versions.stream()
-        .reduce(with(other.accepted), JobHistory::plus, (first, second) -> second);
   }
 
   /**

@@ -69,12 +69,14 @@ public final class JobHistoryFollower implements Supplier<JobHistory> {
   }
 
   private synchronized void update(UnaryOperator<JobHistory> change) {
-    history = change.apply(history);
+    JobHistory changed = change.apply(history);
+    history.requireSameJob(changed);
+    history = changed;
   }
 
   /**
-   * Takes in each new record until the result is closed. One of a later format is fatal. One that
-   * no replica has is left to the next {@link #refresh}.
+   * Takes in each new record until the result is closed. One of a later format, or of a load, is
+   * fatal. One that no replica has is left to the next {@link #refresh}.
    */
   public TopicFollower.Following follow(CompletableFuture<Void> failure) {
     return TopicFollower.follow(

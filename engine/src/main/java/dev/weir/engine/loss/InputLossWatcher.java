@@ -75,7 +75,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
 
   private volatile boolean hasLooked;
   private volatile long steppedNs = System.nanoTime();
-  private volatile InputGaps gaps = InputGaps.NONE;
+  private volatile long wokeNs = steppedNs - LONGEST_STEP.toNanos();
+  private volatile InputGaps gaps = InputGaps.ALL_IN_DOUBT;
   private volatile InputGaps recorded = InputGaps.NONE;
 
   /** Only a few nodes need save the ends. The others follow those, and stand by as witnesses. */
@@ -115,11 +116,27 @@ public final class InputLossWatcher implements WorkerThread.Task {
   public boolean hasLooked() {
     long nowNs = System.nanoTime();
     return hasLooked
-        ? nowNs - steppedNs < LONGEST_STEP.toNanos()
+        ? !hasPaused()
+            && (nowNs - wokeNs >= LONGEST_STEP.toNanos() || restores.hasCheckedSince(wokeNs))
         : nowNs - neededSinceNs.orElse(nowNs) > FIRST_LOOK_PATIENCE.toNanos();
   }
 
-  /** With the doubts that another node may yet dispel. For any thread. */
+  /** Meanwhile Kafka may have been restored, or the job removed and another given its topics. */
+  private void noteAnyPause() {
+    if (hasLooked && hasPaused()) {
+      connectedNs = System.nanoTime();
+      wokeNs = connectedNs;
+    }
+  }
+
+  private boolean hasPaused() {
+    return System.nanoTime() - steppedNs >= LONGEST_STEP.toNanos();
+  }
+
+  /**
+   * With the doubts that another node may yet dispel. All time is in doubt until it has read what
+   * is recorded. For any thread.
+   */
   public InputGaps gaps() {
     return gaps;
   }
@@ -132,6 +149,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   @Override
   public void step() {
     long beganNs = System.nanoTime();
+    noteAnyPause();
     try {
       if (!hasCaughtUp) {
         topic.catchUp();
@@ -157,6 +175,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
     } catch (KafkaException e) {
       LOG.debug("The input's ends cannot be checked or saved", e);
       announce();
+      noteAnyPause();
       steppedNs = System.nanoTime();
       WorkerThread.rest(EVERY.toMillis());
     }
@@ -218,13 +237,16 @@ public final class InputLossWatcher implements WorkerThread.Task {
     return System.nanoTime() - suspectedNs > GRACE.toNanos();
   }
 
-  /** Nothing that was learnt on a new connection counts until a restore has been ruled out. */
+  /**
+   * Nothing that was learnt on a new connection, or after a pause, counts until a restore has been
+   * ruled out.
+   */
   private boolean isSameKafka() {
     if (connections != detector.connections()) {
       connections = detector.connections();
       connectedNs = System.nanoTime();
     }
-    return restores.hasCheckedSince(connectedNs);
+    return !(hasLooked && hasPaused()) && restores.hasCheckedSince(connectedNs);
   }
 
   private boolean isDue() {
@@ -276,6 +298,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     List<InputDoubt> doubts = new ArrayList<>(recorded.doubts());
     doubts.addAll(LeaderChange.widestDoubts(suspected.values()));
     coming.ifPresent(doubts::add);
+    if (!hasCaughtUp) {
+      doubts.addAll(InputGaps.ALL_IN_DOUBT.doubts());
+    }
     gaps = new InputGaps(Set.copyOf(losses), List.copyOf(doubts));
   }
 

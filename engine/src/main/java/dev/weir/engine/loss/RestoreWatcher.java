@@ -298,6 +298,9 @@ public final class RestoreWatcher implements WorkerThread.Task {
             || ProvenEnd.ofCompacted(context.kafka(), partition).offset() <= reached
             || seen.areReplaced(written);
       }
+      if (topicId != null) {
+        context.history().refresh(); // This ends the node if the new topic is another job's.
+      }
       topicId = id;
       seen = new SeenRecords(this::ask, this::isInLog);
       epoch = new SeenEpoch(SeenEpoch.UNKNOWN);

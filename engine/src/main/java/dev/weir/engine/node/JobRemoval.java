@@ -4,6 +4,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.status.NodeStatus;
@@ -23,8 +24,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what a job keeps in Kafka. It goes by the exact names that the job's versions give, never
@@ -33,7 +37,10 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  */
 public final class JobRemoval {
 
+  private static final Logger LOG = LoggerFactory.getLogger(JobRemoval.class);
+
   private final KafkaSettings kafka;
+  private final JobHistory history;
   private final Admin admin;
   private final TopicNames names;
   private final Set<String> topics = new TreeSet<>();
@@ -52,6 +59,7 @@ public final class JobRemoval {
     this.kafka = kafka;
     this.admin = admin;
     this.names = names;
+    this.history = history;
     Set<String> existing = await(admin.listTopics().names());
     Set<String> needed = TopicClashes.readBy(history);
     Set<String> ownGroups = groupsOf(names, history);
@@ -191,6 +199,12 @@ public final class JobRemoval {
   /** The job's definition goes last, so that a removal which fails can be run again. */
   public void run() {
     requireNoNodes();
+    try {
+      WriterIds.fenceAll(admin, names, history);
+    } catch (KafkaException e) {
+      LOG.warn(
+          "Nodes that are frozen cannot be fenced, so end any such process: {}", e.getMessage());
+    }
     admin.deleteConsumerGroups(groups).deletedGroups().values().forEach(JobRemoval::awaitGone);
     delete(topics.stream().filter(topic -> !topic.equals(names.job())).toList());
     delete(topics.stream().filter(names.job()::equals).toList());
