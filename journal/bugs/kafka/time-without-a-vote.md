@@ -17,6 +17,9 @@ the last reading, or a new process waits, and the log says why. If no first vote
 
 **Cost.** Each job by arrival on several brokers has a small topic for each, and every node writes to each every two seconds. A refusal of those topics is no longer logged as an error for such a job.
 
-**What is left** is in the limits: an error that most readable clocks share, and a cluster on which only one broker's can be read.
+**Since.** A review of the limits found the second rejection too broad. If Kafka refuses the topics, and the node's machine is over 5 s from the one broker, each cut now has any number of offsets in doubt on both sides.
+Half a second of skew still costs nothing. The price is that one node with a wrong clock makes its cuts uncertain on such a cluster. A lone broker is the log's clock, and is never disputed. (`FastClockIT.ifKafkaRefusesTheVote…`)
+
+**What is left** is in the limits: an error that most readable clocks share.
 
 **Tests.** `FastClockIT.norFromOne…` was expected to fail before. `StampJudgeTest` has the silent brokers.

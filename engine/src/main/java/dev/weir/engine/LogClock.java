@@ -21,6 +21,14 @@ public interface LogClock extends WorkerThread.Task {
     return List.of();
   }
 
+  /**
+   * Whether only one of several brokers gives the time, and this machine's clock is far from it.
+   * For any thread.
+   */
+  default boolean isDisputed() {
+    return false;
+  }
+
   /** When a broker last answered after a silence. For any thread. */
   long recoveredMs();
 

@@ -45,6 +45,16 @@ public record WindowBoundaryCut(
     }
   }
 
+  /** If the time itself is in doubt, any event so far, or to come, may be on the wrong side. */
+  public WindowBoundaryCut byClock(boolean isDisputed) {
+    return isDisputed
+        ? withEnds(
+            ends.stream()
+                .map(end -> end.withDoubt(new CutDoubt(end.offset, Integer.MAX_VALUE)))
+                .toList())
+        : this;
+  }
+
   public WindowBoundaryCut withEnds(List<End> others) {
     return new WindowBoundaryCut(
         afterMs, boundaryMs, takenAtMs, byTimestamps, node, topicId, partitionCount, others);

@@ -169,7 +169,8 @@ final class BoundaryCutter implements WorkerThread.Task {
         var unused =
             cuts.propose(
                 new WindowBoundaryCut(
-                    afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
+                        afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends)
+                    .byClock(clock.isDisputed()));
       }
       WorkerThread.rest(1);
     }

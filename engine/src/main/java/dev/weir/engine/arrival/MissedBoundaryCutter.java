@@ -280,7 +280,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         break;
       }
       WorkerThread.noteProgress();
-      saved = cuts.propose(cut);
+      saved = cuts.propose(cut.byClock(clock.isDisputed()));
       reachedMs = cut.boundaryMs();
     }
     if (saved == null) {

@@ -61,6 +61,7 @@ public final class AcknowledgementClock implements LogClock {
   private volatile int readingCount;
   private final BrokerStalls stalls = new BrokerStalls();
   private volatile long recoveredMs;
+  private volatile boolean isDisputed;
   private boolean failing;
   private long dueAtMs = Long.MIN_VALUE;
 
@@ -147,7 +148,9 @@ public final class AcknowledgementClock implements LogClock {
     long wallMs = System.currentTimeMillis();
     vote = vote == null ? votes.get() : vote;
     var stamp = new StampJudge.Stamp(stampMs, doneAtMs - sentAtMs, wallMs, doneAtMs);
-    OptionalLong judgedMs = judge.timeOf(stamp, vote.aheadMs(), !vote.isImpossible());
+    OptionalLong votedMs = vote.aheadMs();
+    OptionalLong judgedMs = judge.timeOf(stamp, votedMs, !vote.isImpossible());
+    noteDispute(votedMs.isEmpty() && vote.isRefused() && stamp.isDisputedByMachine(), stamp);
     if (judgedMs.isEmpty()) {
       undecided.failed(
           new TimeoutException(
@@ -166,6 +169,21 @@ public final class AcknowledgementClock implements LogClock {
           (timeMs - offsetEstimator.nowMs()) / 1000);
     }
     return true;
+  }
+
+  private void noteDispute(boolean isNow, StampJudge.Stamp stamp) {
+    if (isNow && !isDisputed) {
+      LOG.error(
+          "The clock of the leader of {} is {} s ahead of this machine's, and Kafka refuses the topics that end in clock-N, by which other brokers would decide. Cuts are uncertain until those are allowed, or the clocks agree",
+          topic,
+          (stamp.timeMs() - stamp.wallMs()) / 1000);
+    }
+    isDisputed = isNow;
+  }
+
+  @Override
+  public boolean isDisputed() {
+    return isDisputed;
   }
 
   @Override

@@ -41,6 +41,11 @@ final class ClockVote implements AutoCloseable {
     return brokers.isOnlyBroker() || assigner.wasRefused();
   }
 
+  /** Whether there are other brokers, whose clocks cannot be read. */
+  boolean isRefused() {
+    return !brokers.isOnlyBroker() && assigner.wasRefused();
+  }
+
   /**
    * By how much the median clock is ahead of this machine's, which breaks a tie. Empty unless most
    * brokers answer.

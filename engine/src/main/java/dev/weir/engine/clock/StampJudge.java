@@ -11,11 +11,18 @@ final class StampJudge {
 
   private static final long MOST_DISAGREEMENT_MS = 500;
 
+  /** Two clocks that differ by more are not merely out of step. */
+  private static final long LEAST_DISPUTE_MS = 5000;
+
   /** If a first vote takes so long, this machine's clock may second a stamp. */
   static final long FIRST_VOTE_PATIENCE_MS = 5000;
 
   /** A stamp, the time of its round trip, and this machine's two clocks at the end of that. */
   record Stamp(long timeMs, long tripMs, long wallMs, long monotonicMs) {
+
+    boolean isDisputedByMachine() {
+      return timeMs > wallMs + LEAST_DISPUTE_MS || timeMs < wallMs - tripMs - LEAST_DISPUTE_MS;
+    }
 
     boolean agreesWith(long otherMs) {
       return timeMs <= otherMs + MOST_DISAGREEMENT_MS

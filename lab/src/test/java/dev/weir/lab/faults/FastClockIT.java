@@ -13,6 +13,7 @@ import dev.weir.kafka.TopicSpec;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.query.JobFile;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,46 @@ class FastClockIT {
       job.cluster.brokers().forEach(FastClockIT::advance);
       assertThat(aheadMs(job, admin)).isCloseTo(40_000, within(10_000L));
     }
+  }
+
+  @Test
+  void ifKafkaRefusesTheVoteABrokerThatIsFarFromTheMachineIsDisputed(@TempDir Path folder)
+      throws Exception {
+    assumeTrue(SkewableHostClock.isPossible(), "libfaketime is not installed");
+    try (var job = new WatchedJob(folder, 3, true);
+        Admin admin = job.cluster.kafka().admin()) {
+      putStatusOnBrokerOne(admin);
+      advance(job.cluster.brokers().get(1));
+      LogClock clock =
+          InputSourceFactory.clock(
+              job.cluster.kafka(),
+              refusingTopics(admin),
+              JobFile.parse(JobFile.defaultText()),
+              true);
+      var ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
+      try {
+        clock.awaitFirstReading();
+        assertThat(clock.isDisputed()).isTrue();
+
+        job.cluster.brokers().get(1).clock().shift(0);
+        await().atMost(WatchedJob.PATIENCE).until(() -> !clock.isDisputed());
+      } finally {
+        ticking.abandon();
+      }
+    }
+  }
+
+  /** Kafka has no such broker, so it refuses each new topic. */
+  private static Admin refusingTopics(Admin admin) {
+    var impossible = List.of(new NewTopic("impossible", Map.of(0, List.of(99))));
+    return (Admin)
+        Proxy.newProxyInstance(
+            Admin.class.getClassLoader(),
+            new Class<?>[] {Admin.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("createTopics")
+                    ? admin.createTopics(impossible)
+                    : method.invoke(admin, arguments));
   }
 
   private static void putStatusOnBrokerOne(Admin admin) throws Exception {
