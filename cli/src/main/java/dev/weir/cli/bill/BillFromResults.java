@@ -7,9 +7,11 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.bill.BillEdges;
 import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.recount.UnseenStragglers;
 import dev.weir.gateway.log.RangeLoader;
 import dev.weir.gateway.row.UnanswerableException;
 import dev.weir.gateway.store.ExactSums;
@@ -27,6 +29,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 
@@ -71,7 +74,7 @@ public record BillFromResults(
     List<Aggregate> aggregates =
         sums.measures().stream().flatMap(Measure::aggregates).distinct().toList();
     new RangeLoader(kafka, history, store, query, bill.range()).load();
-    ExactSums exact = OldData.readFor(() -> new ExactSums(store, query, aggregates, bill.range()));
+    ExactSums exact = exactSums(store, query, aggregates);
     if (exact.covered().isEmpty()) {
       return Optional.empty();
     }
@@ -100,6 +103,21 @@ public record BillFromResults(
       totals.addAll(read.get());
     }
     return Optional.of(totals);
+  }
+
+  /** Only a later result shows that a window lacks stragglers, and no node may be running. */
+  private ExactSums exactSums(ResultStore store, Query query, List<Aggregate> aggregates) {
+    Supplier<ExactSums> sums = () -> new ExactSums(store, query, aggregates, bill.range());
+    ExactSums believed = OldData.readFor(sums);
+    if (believed.covered().isEmpty()) {
+      return believed;
+    }
+    long toMs = believed.covered().get(believed.covered().size() - 1).toMs();
+    long closedMs = toMs + store.versions().scheduleAt(query, toMs - 1).latenessMs();
+    long paneEndMs = history.windowBefore(closedMs) + history.jobAt(closedMs - 1).windowLengthMs();
+    List<StragglerNotice> unseen = UnseenStragglers.before(kafka, history, paneEndMs);
+    unseen.forEach(store::add);
+    return unseen.isEmpty() ? believed : OldData.readFor(sums);
   }
 
   /**

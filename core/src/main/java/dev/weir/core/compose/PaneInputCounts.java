@@ -40,6 +40,9 @@ final class PaneInputCounts {
 
   private static final long GROUPS_FOLLOW = -2;
 
+  /** Stands for the one reason that has no bit. */
+  private static final long UNCONFIRMED = -3;
+
   long events;
   long decoded;
   long unopened;
@@ -184,6 +187,9 @@ final class PaneInputCounts {
   }
 
   void write(WireWriter out) {
+    if (reasons.contains(Result.Reason.UNCONFIRMED_SCHEMA)) {
+      out.number(UNCONFIRMED);
+    }
     if (!lateByGroup.isEmpty()) {
       lateByGroup.write(out.number(GROUPS_FOLLOW));
     }
@@ -197,7 +203,7 @@ final class PaneInputCounts {
     // Before job format 4 no age is known, and the number must fit an int.
     long ages = lateAges == NO_AGE ? 0 : (long) lateAges << Integer.SIZE;
     long bits = PaneResult.bitsOf(reasons);
-    bits = (bits & FIRST_REASONS) | (bits >> ERROR_SHIFT) << NEXT_REASON_SHIFT;
+    bits = (bits & FIRST_REASONS) | (bits >> ERROR_SHIFT & 1) << NEXT_REASON_SHIFT;
     out.number(ages | bits | (long) lateError << ERROR_SHIFT);
     Arrays.stream(unlisted).forEach(out::real);
   }
@@ -205,6 +211,10 @@ final class PaneInputCounts {
   static PaneInputCounts read(PaneColumns columns, WireReader in) {
     PaneInputCounts read = new PaneInputCounts(columns);
     read.events = in.number();
+    if (read.events == UNCONFIRMED) {
+      read.reasons.add(Result.Reason.UNCONFIRMED_SCHEMA);
+      read.events = in.number();
+    }
     if (read.events == GROUPS_FOLLOW) {
       read.lateByGroup = UnusedByGroup.read(in);
       read.events = in.number();

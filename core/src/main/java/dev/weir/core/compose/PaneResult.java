@@ -35,7 +35,8 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
           Result.Reason.ACCURACY,
           Result.Reason.MISSING_INPUT,
           Result.Reason.INVALID_INPUT,
-          Result.Reason.TOO_MANY_GROUPS);
+          Result.Reason.TOO_MANY_GROUPS,
+          Result.Reason.UNCONFIRMED_SCHEMA);
 
   public static PaneResult of(Result result) {
     return new PaneResult(composedPart(result), false, obstacleIn(result));

@@ -100,6 +100,11 @@ public interface Decoder {
    */
   default void noteSchemasIn(Map<Integer, Integer> editions) {}
 
+  /** Whether the last question to a schema registry that it reads by went unanswered. */
+  default boolean isRegistrySilent() {
+    return false;
+  }
+
   /**
    * Says which values will probably be decoded or given to {@link #peek} next, in the order in
    * which they lie in a buffer, so that it can work on several at once. It changes no answer. None

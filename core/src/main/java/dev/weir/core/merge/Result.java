@@ -192,7 +192,8 @@ public record Result(
     UNCERTAIN_CUT,
     LATE_INPUT,
     TOO_MANY_GROUPS,
-    MISREAD
+    MISREAD,
+    UNCONFIRMED_SCHEMA
   }
 
   /** What a row's bounds rest on. */

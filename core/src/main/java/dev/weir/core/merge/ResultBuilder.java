@@ -94,7 +94,21 @@ public final class ResultBuilder {
       int shard,
       WindowSums sums,
       PriorWindowEvidence priorEvidence) {
+    return result(compiled, windowMs, shard, sums, priorEvidence, sums.counts().isUnconfirmed());
+  }
 
+  /** A recount is made only once the registry has confirmed its schemas, or that wait is over. */
+  public static Result recount(CompiledJob compiled, long windowMs, int shard, WindowSums sums) {
+    return result(compiled, windowMs, shard, sums, PriorWindowEvidence.none(compiled), false);
+  }
+
+  private static Result result(
+      CompiledJob compiled,
+      long windowMs,
+      int shard,
+      WindowSums sums,
+      PriorWindowEvidence priorEvidence,
+      boolean isUnconfirmed) {
     List<Result.Answer> answers = new ArrayList<>();
     for (CompiledJob.Output output : compiled.outputs()) {
       Set<Reason> reasons = EnumSet.noneOf(Reason.class);
@@ -106,6 +120,9 @@ public final class ResultBuilder {
       if (sums.counts().invalid().of(output.query()).seen() > 0
           || (sampled && priorEvidence.sawInvalid(compiled.validity().ruleOf(output.query())))) {
         reasons.add(Reason.INVALID_INPUT);
+      }
+      if (isUnconfirmed) {
+        reasons.add(Reason.UNCONFIRMED_SCHEMA);
       }
       if (sums.table().overflow().events() > 0) {
         reasons.add(Reason.TOO_MANY_GROUPS);

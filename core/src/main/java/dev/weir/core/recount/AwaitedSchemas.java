@@ -2,7 +2,6 @@ package dev.weir.core.recount;
 
 import dev.weir.core.recount.SchemaMiss.Kind;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +23,7 @@ public final class AwaitedSchemas {
   /**
    * By default an older window's input and decisions are about to go, so it cannot be read again.
    */
-  private static final long KEPT_MS = 6 * 24 * 3_600_000L;
+  public static final long KEPT_MS = 6 * 24 * 3_600_000L;
 
   private static final int MOST = 100_000;
 
@@ -90,7 +89,7 @@ public final class AwaitedSchemas {
   }
 
   private int countIn(long windowMs) {
-    return byWindow.getOrDefault(windowMs, Collections.emptyNavigableSet()).size();
+    return in(windowMs).size();
   }
 
   /** Oldest first, less those that have grown too old. */
@@ -99,10 +98,14 @@ public final class AwaitedSchemas {
     return allOf(byWindow);
   }
 
+  public Set<SchemaMiss> in(long windowMs) {
+    return byWindow.containsKey(windowMs) ? byWindow.get(windowMs) : Set.of();
+  }
+
   /** Those of one window that no operator has accepted. */
   public Set<SchemaMiss> unacceptedIn(long windowMs) {
-    Set<SchemaMiss> all = byWindow.get(windowMs);
-    return all == null || all.contains(SchemaMiss.accepted(windowMs)) ? Set.of() : all;
+    Set<SchemaMiss> all = in(windowMs);
+    return all.contains(SchemaMiss.accepted(windowMs)) ? Set.of() : all;
   }
 
   private static List<SchemaMiss> allOf(Map<Long, NavigableSet<SchemaMiss>> windows) {

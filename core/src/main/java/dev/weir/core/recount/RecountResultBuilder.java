@@ -4,7 +4,6 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.PastStratumRates;
-import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.ResultRows;
@@ -43,8 +42,7 @@ public final class RecountResultBuilder {
 
   /** Turns one shard's sums into a result. */
   static Result result(CompiledJob compiled, long windowMs, int shard, WindowSums sums) {
-    return ResultBuilder.result(
-        compiled, windowMs, shard, sums, PriorWindowEvidence.none(compiled));
+    return ResultBuilder.recount(compiled, windowMs, shard, sums);
   }
 
   /** False if something did not fit: a group, a name or a sum. A sketch may be off target. */

@@ -17,6 +17,8 @@ import java.util.Optional;
  * @param isCorrected whether the composed windows that hold it have been composed again too
  * @param lateSchemas how often a schema has come that the window before had been read without
  * @param writtenTo identifies the topics that got those readings; empty if that is not known
+ * @param isMisread whether one of those schemas had a reused id, so that the window's values may
+ *     also be too high
  */
 public record StragglerNotice(
     long boundaryMs,
@@ -24,24 +26,31 @@ public record StragglerNotice(
     boolean isAnswered,
     boolean isCorrected,
     long lateSchemas,
-    String writtenTo) {
+    String writtenTo,
+    boolean isMisread) {
 
   /** It shares a partition with {@link InputLoss}, whose versions must stay below this. */
   private static final int VERSION = 100;
 
   /** One of stragglers that have just been found. */
   public StragglerNotice(long boundaryMs, long offsets) {
-    this(boundaryMs, offsets, false, false, 0, "");
+    this(boundaryMs, offsets, false, false, 0, "", false);
   }
 
   /** The same, unanswered, once so many offsets have been found before the boundary. */
   public StragglerNotice found(long stragglers) {
     long most = Math.max(offsets, stragglers + lateSchemas);
-    return new StragglerNotice(boundaryMs, most, false, false, lateSchemas, "");
+    return new StragglerNotice(boundaryMs, most, false, false, lateSchemas, "", isMisread);
   }
 
-  public StragglerNotice withLateSchema() {
-    return new StragglerNotice(boundaryMs, offsets + 1, false, false, lateSchemas + 1, "");
+  public StragglerNotice withLateSchema(boolean isOfReusedId) {
+    return new StragglerNotice(
+        boundaryMs, offsets + 1, false, false, lateSchemas + 1, "", isMisread || isOfReusedId);
+  }
+
+  /** Whether it tells of more than late schemas. */
+  public boolean hasStragglers() {
+    return offsets > lateSchemas;
   }
 
   /**
@@ -51,15 +60,17 @@ public record StragglerNotice(
   public StragglerNotice owedTo(String topics) {
     return writtenTo.equals(topics)
         ? this
-        : new StragglerNotice(boundaryMs, offsets, false, false, lateSchemas, topics);
+        : new StragglerNotice(boundaryMs, offsets, false, false, lateSchemas, topics, isMisread);
   }
 
   public StragglerNotice answered() {
-    return new StragglerNotice(boundaryMs, offsets, true, isCorrected, lateSchemas, writtenTo);
+    return new StragglerNotice(
+        boundaryMs, offsets, true, isCorrected, lateSchemas, writtenTo, isMisread);
   }
 
   public StragglerNotice corrected() {
-    return new StragglerNotice(boundaryMs, offsets, isAnswered, true, lateSchemas, writtenTo);
+    return new StragglerNotice(
+        boundaryMs, offsets, isAnswered, true, lateSchemas, writtenTo, isMisread);
   }
 
   /** Of its record, which replaces any earlier notice of the same boundary. */
@@ -70,7 +81,9 @@ public record StragglerNotice(
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(boundaryMs).number(offsets);
     out.flag(isAnswered).flag(isCorrected);
-    if (!writtenTo.isEmpty()) {
+    if (isMisread) {
+      return out.number(lateSchemas).text(writtenTo).flag(true).seal();
+    } else if (!writtenTo.isEmpty()) {
       return out.number(lateSchemas).text(writtenTo).seal();
     }
     return (lateSchemas > 0 ? out.number(lateSchemas) : out).seal();
@@ -87,7 +100,8 @@ public record StragglerNotice(
         flagIfAny(in),
         flagIfAny(in),
         hasMore(in) ? in.number() : 0,
-        hasMore(in) ? in.text() : "");
+        hasMore(in) ? in.text() : "",
+        flagIfAny(in));
   }
 
   private static boolean flagIfAny(WireReader in) {

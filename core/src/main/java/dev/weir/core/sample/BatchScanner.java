@@ -464,6 +464,10 @@ public final class BatchScanner {
 
   /** Ends the partial, whose ranges must all have ended. Call {@code begin} before reading more. */
   public Output finish(Partial.Header header) {
+    return finish(header, !schemas.isEmpty() && decoder.isRegistrySilent());
+  }
+
+  Output finish(Partial.Header header, boolean isUnconfirmed) {
     if (!openRanges.isEmpty()) {
       throw new IllegalStateException("A partial cannot end inside a sampled range");
     }
@@ -477,7 +481,8 @@ public final class BatchScanner {
     }
     InvalidEvents allInvalid = invalid.ofAllShards();
     var counts =
-        new EventCounts(eventsRead + skipped.events(), eventsDecoded(), allInvalid, skipped);
+        new EventCounts(
+            eventsRead + skipped.events(), eventsDecoded(), allInvalid, skipped, isUnconfirmed);
     List<SampledRange> sampled = List.copyOf(ranges);
     List<Partial> partials =
         writer.shares(invalid, !sampled.isEmpty()).stream()
@@ -494,7 +499,8 @@ public final class BatchScanner {
             List.copyOf(steps),
             reservoirs,
             Partial.checksum(partials),
-            List.copyOf(unknownSchemas)),
+            List.copyOf(unknownSchemas),
+            isUnconfirmed),
         partials,
         Map.copyOf(schemas));
   }

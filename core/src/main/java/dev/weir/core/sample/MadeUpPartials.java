@@ -66,7 +66,7 @@ public final class MadeUpPartials {
     var span = new OffsetSpan(partition, fromOffset, fromOffset + events, true, true, false);
     return new Partial(
         new Partial.Header(random.nextLong(), partition, windowMs, List.of(span)),
-        new EventCounts(events, events, InvalidEvents.NONE, SkippedEvents.NONE),
+        new EventCounts(events, events, InvalidEvents.NONE, SkippedEvents.NONE, false),
         List.of(),
         new Partial.Share(InvalidEvents.NONE, cells, sums));
   }

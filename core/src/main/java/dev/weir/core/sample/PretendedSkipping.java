@@ -51,7 +51,12 @@ public final class PretendedSkipping {
     return Optional.of(
         new Partial(
             real.header(),
-            new EventCounts(counts.events(), counts.decoded(), counts.invalid(), skipped),
+            new EventCounts(
+                counts.events(),
+                counts.decoded(),
+                counts.invalid(),
+                skipped,
+                counts.isUnconfirmed()),
             ranges,
             new Partial.Share(real.invalidHere(), real.strata(), sums)));
   }

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
  *     reservoir's state when its cell entered, unless every event was decoded and valid
  * @param checksum of the partials, by which replay knows that the log still holds the same events
  * @param unknownSchemas the ids that the registry had no schema for, in order
+ * @param isUnconfirmed as in {@link EventCounts}
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // Opaque bytes; sampling records are compared in their wire form.
@@ -28,7 +29,8 @@ public record SamplingRecord(
     List<Step> steps,
     byte[] reservoirs,
     long checksum,
-    List<Integer> unknownSchemas) {
+    List<Integer> unknownSchemas,
+    boolean isUnconfirmed) {
 
   /** The input log, as replay needs it. */
   public interface Log {
@@ -77,7 +79,7 @@ public record SamplingRecord(
         scanner.endBlock();
       }
     }
-    return scanner.finish(header);
+    return scanner.finish(header, isUnconfirmed);
   }
 
   private static void repeat(Read read, EventBatch batch, BatchScanner scanner) {
@@ -93,10 +95,10 @@ public record SamplingRecord(
     WireWriter out = new WireWriter().number(VERSION);
     header.write(out);
     out.number(room).list(steps, SamplingRecord::write).bytes(reservoirs).word(checksum);
-    if (!unknownSchemas.isEmpty()) {
+    if (!unknownSchemas.isEmpty() || isUnconfirmed) {
       out.list(unknownSchemas, (id, to) -> to.number(id));
     }
-    return out.seal();
+    return (isUnconfirmed ? out.flag(true) : out).seal();
   }
 
   private static void write(Step step, WireWriter out) {
@@ -122,7 +124,8 @@ public record SamplingRecord(
         in.list(SamplingRecord::readStep),
         in.bytes(),
         in.word(),
-        in.remaining() > Integer.BYTES ? in.list(WireReader::integer) : List.of());
+        in.remaining() > Integer.BYTES ? in.list(WireReader::integer) : List.of(),
+        in.remaining() > Integer.BYTES && in.flag());
   }
 
   private static Step readStep(WireReader in) {

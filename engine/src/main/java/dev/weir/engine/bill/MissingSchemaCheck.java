@@ -1,20 +1,17 @@
 package dev.weir.engine.bill;
 
-import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.recount.JobTopicRangeReader;
+import dev.weir.engine.recount.UnreadableEvents;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -23,8 +20,6 @@ import org.apache.kafka.clients.admin.Admin;
  * as many at the time.
  */
 public final class MissingSchemaCheck {
-
-  private record Counts(long invalid, long missing) {}
 
   private MissingSchemaCheck() {}
 
@@ -59,7 +54,7 @@ public final class MissingSchemaCheck {
     Map<Long, Long> unreadable;
     try (Admin admin = ProvenAdmin.of(kafka);
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
-      unreadable = unreadableAtTheTime(reader, history, byWindow.navigableKeySet());
+      unreadable = UnreadableEvents.byWindow(reader, history, byWindow.navigableKeySet());
     }
     byWindow.forEach(
         (windowMs, events) -> {
@@ -71,49 +66,5 @@ public final class MissingSchemaCheck {
                     .formatted(Instant.ofEpochMilli(windowMs), events));
           }
         });
-  }
-
-  /** By window, the events that were invalid, or else left unread and never recounted. */
-  private static Map<Long, Long> unreadableAtTheTime(
-      JobTopicRangeReader reader, JobHistory history, NavigableSet<Long> windows) {
-    Map<Long, Long> invalid = new TreeMap<>();
-    Map<Long, Long> unread = new TreeMap<>();
-    for (int shard = 0; shard < history.latest().shards(); shard++) {
-      ofShard(reader, shard, history, windows)
-          .forEach(
-              (windowMs, counts) -> {
-                invalid.merge(windowMs, counts.invalid, Long::sum);
-                unread.merge(windowMs, counts.missing, Math::max);
-              });
-    }
-    unread.forEach((windowMs, events) -> invalid.merge(windowMs, events, Long::sum));
-    return invalid;
-  }
-
-  /** A recount takes a result's place. A job of composed queries alone has panes of both. */
-  private static Map<Long, Counts> ofShard(
-      JobTopicRangeReader reader, int shard, JobHistory history, NavigableSet<Long> windows) {
-    Map<Long, Counts> found = new TreeMap<>();
-    for (boolean ofRecounts : List.of(false, true)) {
-      NavigableSet<Long> plain = new TreeSet<>();
-      NavigableSet<Long> composed = new TreeSet<>();
-      for (long windowMs : windows) {
-        Job job = history.jobAt(windowMs);
-        if (shard < job.shards() && (!ofRecounts || job.recounts() != Job.Recounts.OFF)) {
-          boolean hasPlain = job.queries().stream().anyMatch(q -> q.composition().isEmpty());
-          (hasPlain ? plain : composed).add(windowMs);
-        }
-      }
-      reader
-          .summaries(ofRecounts ? TopicNames::recounts : TopicNames::results, shard, history, plain)
-          .forEach((ms, result) -> found.put(ms, new Counts(result.invalid(), result.missing())));
-      reader
-          .panes(
-              ofRecounts ? TopicNames::paneRecounts : TopicNames::panes, shard, history, composed)
-          .forEach(
-              (ms, pane) ->
-                  found.put(ms, new Counts(pane.eventsInvalid(), pane.eventsMissing().orElse(0))));
-    }
-    return found;
   }
 }

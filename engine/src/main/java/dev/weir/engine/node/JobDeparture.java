@@ -2,7 +2,6 @@ package dev.weir.engine.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.SchemaMiss;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.arrival.CutAtMove;
@@ -20,7 +19,6 @@ import dev.weir.query.table.FollowedTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,9 +49,7 @@ public final class JobDeparture {
         }
       }
     }
-    if (noticesIn(saved).noneMatch(notice -> notice.boundaryMs() == untilMs)) {
-      noticeOfLastWindow(kafka, history, untilMs).ifPresent(notes::add);
-    }
+    notes.addAll(unseenStragglers(kafka, history, saved));
     Map<String, List<byte[]>> tables = new TreeMap<>();
     for (FollowedTable table : tablesOf(saved)) {
       TableAtMove.save(kafka, table, saved.untilMs())
@@ -88,22 +84,24 @@ public final class JobDeparture {
   }
 
   /** Only the next window would show that the last one lacks stragglers, and the copy has none. */
-  private static Optional<SavedJob.Note> noticeOfLastWindow(
-      KafkaSettings kafka, JobHistory history, long untilMs) {
-    long found = 0;
-    try (Admin admin = ProvenAdmin.of(kafka)) {
-      found = UnseenStragglers.before(kafka, admin, history, untilMs);
-    } catch (KafkaException | SetupException e) {
-      LOG.warn(
-          "The input cannot be searched for events that the last window lacks: {}", e.getMessage());
-    }
-    var notice = new StragglerNotice(untilMs, found);
-    String topic = new TopicNames(history.outline(history.latest()).namespace()).inputEnds();
-    byte[] key = notice.key().getBytes(UTF_8);
-    return Optional.of(
+  private static List<SavedJob.Note> unseenStragglers(
+      KafkaSettings kafka, JobHistory history, SavedJob saved) {
+    String topic = new TopicNames(saved.namespace()).inputEnds();
+    Map<Long, StragglerNotice> known = new TreeMap<>();
+    noticesIn(saved).forEach(notice -> known.put(notice.boundaryMs(), notice));
+    List<SavedJob.Note> notes = new ArrayList<>();
+    for (StragglerNotice found : UnseenStragglers.before(kafka, history, saved.untilMs())) {
+      StragglerNotice before =
+          known.getOrDefault(found.boundaryMs(), new StragglerNotice(found.boundaryMs(), 0));
+      StragglerNotice notice = before.found(found.offsets());
+      if (notice.offsets() > before.offsets()) {
+        byte[] key = notice.key().getBytes(UTF_8);
+        notes.add(
             new SavedJob.Note(
-                topic, TopicNames.INPUT_LOSSES, key, notice.toBytes(), history.first().id()))
-        .filter(any -> notice.offsets() > 0);
+                topic, TopicNames.INPUT_LOSSES, key, notice.toBytes(), history.first().id()));
+      }
+    }
+    return notes;
   }
 
   private static Stream<StragglerNotice> noticesIn(SavedJob saved) {

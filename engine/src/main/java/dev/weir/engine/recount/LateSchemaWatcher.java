@@ -117,8 +117,13 @@ final class LateSchemaWatcher {
     Set<SchemaMiss> misses = awaited.unacceptedIn(windowMs);
     return !misses.isEmpty()
         && ageMs(windowMs, nowMs) < Decoder.SCHEMA_WAIT_MS
-        && misses.stream()
-            .noneMatch(miss -> miss.kind() == SchemaMiss.Kind.UNCONFIRMED && hasCome(miss));
+        && !wasMisread(windowMs);
+  }
+
+  /** Whether a window was read by a schema whose id the registry had given to another. */
+  boolean wasMisread(long windowMs) {
+    return awaited.in(windowMs).stream()
+        .anyMatch(miss -> miss.kind() == SchemaMiss.Kind.UNCONFIRMED && hasCome(miss));
   }
 
   private long ageMs(long windowMs, long nowMs) {

@@ -83,7 +83,7 @@ public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
       return Need.OPEN;
     }
     if (!hasEstimatedRows && (window.unlisted() == null || window.listsEveryGroup())) {
-      return Need.NONE;
+      return window.reasons().contains("unconfirmed_schema") ? Need.DEGRADED : Need.NONE;
     }
     return window.degraded() ? Need.DEGRADED : Need.SAMPLED;
   }

@@ -244,7 +244,11 @@ final class RecountCoordinator implements WorkerThread.Task {
   private void keepSchemaMisses() {
     Uuid id = reader.describe(context.topics().recountLedger()).topicId();
     if (!id.equals(ledgerId)) {
-      log.restore(new SchemaMissNotes(context.kafka(), context.history().get()).lackedByLedger());
+      var lacked = new SchemaMissNotes(context.kafka(), context.history().get()).lackedByLedger();
+      if (!ledgerId.equals(Uuid.ZERO_UUID)) {
+        lacked.addAll(log.awaitedSchemas().at(nowMs())); // The schemas topic may have gone too.
+      }
+      log.restore(lacked);
     }
     ledgerId = id;
   }
@@ -252,7 +256,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private void reopenForSchema(long windowMs) {
     LOG.info("A schema has come for the window at {}", Instant.ofEpochMilli(windowMs));
     if (backlog.wasSettled(windowMs) || !lateSchemas.cameInTime(windowMs, nowMs())) {
-      log.notices().announceLateSchema(endOf(windowMs));
+      log.notices().announceLateSchema(endOf(windowMs), lateSchemas.wasMisread(windowMs));
     }
     backlog.reopen(windowMs);
     inHand.remove(windowMs); // What has been read of it may be without that schema.
@@ -268,9 +272,9 @@ final class RecountCoordinator implements WorkerThread.Task {
   }
 
   private void begin(long windowMs) {
-    long schemas = log.notices().lateSchemas(endOf(windowMs));
+    var notice = log.notices().at(endOf(windowMs));
     WindowRecountState window =
-        new WindowRecountState(context, throttle, live, reader, laterEdges, windowMs, schemas);
+        new WindowRecountState(context, throttle, live, reader, laterEdges, windowMs, notice);
     inHand.put(windowMs, window);
     window.awaitedMs().stream().filter(this::isDue).forEach(ms -> held.put(windowMs, ms));
   }

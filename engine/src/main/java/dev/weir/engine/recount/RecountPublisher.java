@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,6 +158,7 @@ final class RecountPublisher implements AutoCloseable {
     backlog =
         new RecountBacklog(
             this::jobAt, shards, context.history().get().first().firstWindowMs(), recountsId);
+    var isLedgerNew = new AtomicBoolean(true);
     Map<String, SchemaMiss> misses = new HashMap<>();
     var thin = new AtomicReference<>(new ThinWindows());
     reader.read(
@@ -165,7 +167,9 @@ final class RecountPublisher implements AutoCloseable {
         claim + 1,
         record -> {
           backlog = ledger.hear(record).orElse(backlog);
-          if (ledger.isOwn(record, THIN)) {
+          if (ledger.isOwn(record, BACKLOG)) {
+            isLedgerNew.set(false);
+          } else if (ledger.isOwn(record, THIN)) {
             ThinWindows.parse(record.value()).ifPresent(thin::set);
           } else if (isOfMiss(record)) {
             misses.compute(
@@ -176,6 +180,10 @@ final class RecountPublisher implements AutoCloseable {
     backlog.restore(thin.get());
     misses.values().forEach(awaitedSchemas::add);
     settleWhatIsPublished(reader);
+    if (isLedgerNew.get()) {
+      LostSchemaMisses.windows(context, reader)
+          .forEach(ms -> notices.announceLateSchema(ms + jobAt(ms).windowLengthMs(), false));
+    }
     notices.unansweredMs().forEach(this::reopenWindowBefore);
     news = new Inbox(context.kafka(), Lane.CONTROL, ledger.partition(), FollowFrom.offset(claim));
     long[] positions = results.stream().mapToLong(each -> resumeOffset(each, reader)).toArray();

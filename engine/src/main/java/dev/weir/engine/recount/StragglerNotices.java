@@ -67,16 +67,12 @@ final class StragglerNotices {
     write(at(boundaryMs).found(stragglers));
   }
 
-  void announceLateSchema(long boundaryMs) {
-    write(at(boundaryMs).withLateSchema());
+  void announceLateSchema(long boundaryMs, boolean isOfReusedId) {
+    write(at(boundaryMs).withLateSchema(isOfReusedId));
   }
 
-  /** What the next reading of the window that ends at a time counts beside its stragglers. */
-  long lateSchemas(long boundaryMs) {
-    return at(boundaryMs).lateSchemas();
-  }
-
-  private StragglerNotice at(long boundaryMs) {
+  /** Of the window that ends at a time. */
+  StragglerNotice at(long boundaryMs) {
     return known.getOrDefault(boundaryMs, new StragglerNotice(boundaryMs, 0));
   }
 

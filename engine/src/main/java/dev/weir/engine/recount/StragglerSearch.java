@@ -20,12 +20,17 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
-/** Finds stragglers for a job with {@code recounts: off}, by asking for offsets alone. */
+/** Finds stragglers before a window that is not read, by asking for offsets alone. */
 record StragglerSearch(
     KafkaSettings kafka, Admin admin, InputPartitions input, JobManifest version) {
 
-  /** How many lie between the previous result's end and the place where a window now begins. */
-  long before(long windowMs, PublishedOffsetRanges known) {
+  /**
+   * How many lie between the previous result's end and the place where a window now begins.
+   *
+   * @param isShort whether stragglers came after the window's own result. Those that have expired
+   *     may be of any window back to their partition's last event
+   */
+  long before(long windowMs, PublishedOffsetRanges known, boolean isShort) {
     List<TopicPartition> partitions =
         IntStream.range(0, known.input().partitions())
             .filter(known.input().isWanted())
@@ -39,7 +44,9 @@ record StragglerSearch(
     List<MergeDecision.Used> starts = new ArrayList<>();
     for (TopicPartition each : partitions) {
       long start = found.containsKey(each) ? found.get(each).offset() : ends.get(each);
-      if (start > logStarts.get(each).offset()) {
+      PartitionWindowOffsets own = known.of(windowMs, input.numberOf(each));
+      boolean wasIdle = own.closed() && own.from() == own.to();
+      if (start > logStarts.get(each).offset() || (isShort && wasIdle)) {
         var extent = new PartitionWindowOffsets(start, start, false);
         starts.add(new MergeDecision.Used(input.numberOf(each), false, extent, false));
       }

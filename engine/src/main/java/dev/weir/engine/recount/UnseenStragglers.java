@@ -1,26 +1,61 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.probe.ProvenAdmin;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds in the log what was stamped into a closed window, when no later result can tell of it. */
 public final class UnseenStragglers {
 
+  private static final Logger LOG = LoggerFactory.getLogger(UnseenStragglers.class);
+
   private UnseenStragglers() {}
 
-  /** How many records lie between a window's result and the first record of a later time. */
-  public static long before(KafkaSettings kafka, Admin admin, JobHistory history, long boundaryMs) {
-    Map<TopicPartition, Long> closedAt = closingOffsets(kafka, admin, history, boundaryMs);
+  /**
+   * A notice for each window that ends by a boundary, and lacks records which came after the last
+   * one's result. There are none if the input cannot be searched, as when its topic is gone.
+   */
+  public static List<StragglerNotice> before(
+      KafkaSettings kafka, JobHistory history, long boundaryMs) {
+    List<StragglerNotice> notices = new ArrayList<>();
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      Map<TopicPartition, Long> closedAt = closingOffsets(kafka, admin, history, boundaryMs);
+      // They pass through each window in which their partition was idle.
+      for (long ms = boundaryMs;
+          ms > history.versions().get(0).firstWindowMs();
+          ms = history.windowBefore(ms)) {
+        long found = count(kafka, admin, closedAt, ms);
+        if (found == 0) {
+          break;
+        }
+        notices.add(new StragglerNotice(ms, found));
+      }
+    } catch (KafkaException | SetupException e) {
+      LOG.warn(
+          "The input cannot be searched for events that the last window lacks: {}", e.getMessage());
+    }
+    return notices;
+  }
+
+  /** How many records lie between some offsets and the first record of a time. */
+  private static long count(
+      KafkaSettings kafka, Admin admin, Map<TopicPartition, Long> closedAt, long boundaryMs) {
     if (closedAt.isEmpty()) {
       return 0;
     }

@@ -18,6 +18,7 @@ import dev.weir.core.recount.RecountAssembler;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.RecountUrgency;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.HeapShare;
@@ -56,7 +57,10 @@ final class WindowRecountState {
   private final JobTopicRangeReader reader;
   private final LaterEdgeFinder laterEdges;
   private final long windowMs;
-  private final long lateSchemas;
+
+  /** What the window is known to lack. */
+  private final StragglerNotice notice;
+
   private final PublishedOffsetRanges known;
   private final long requestId = ThreadLocalRandom.current().nextLong();
   private final Map<Integer, PartitionWindowOffsets> wanted = new TreeMap<>();
@@ -88,9 +92,9 @@ final class WindowRecountState {
       JobTopicRangeReader reader,
       LaterEdgeFinder laterEdges,
       long windowMs,
-      long lateSchemas) {
+      StragglerNotice notice) {
     this.context = context;
-    this.lateSchemas = lateSchemas;
+    this.notice = notice;
     this.throttle = throttle;
     this.live = live;
     version = context.history().get().at(windowMs);
@@ -131,7 +135,7 @@ final class WindowRecountState {
     laterEdges.complete(known);
     var search =
         new StragglerSearch(context.kafka(), context.admin(), context.partitions(), version);
-    return Math.max(seen, search.before(windowMs, known));
+    return Math.max(seen, search.before(windowMs, known, notice.hasStragglers()));
   }
 
   private PublishedOffsetRanges knownTo(JobTopicRangeReader ofSources, Job job) {
@@ -298,7 +302,7 @@ final class WindowRecountState {
             .result()
             .withEdges(context.source().edgesOfRecount(windowMs, endMs))
             .withStragglers(
-                new Stragglers(stragglers.before(), stragglers.included() + lateSchemas));
+                new Stragglers(stragglers.before(), stragglers.included() + notice.lateSchemas()));
     if (obstacles.any().isEmpty()) {
       tellMergers(result.shard(), recount.largest());
     }

@@ -185,12 +185,13 @@ class LateSchemaWatcherTest {
 
   @Test
   void aLateSchemaAndStragglersEachAskForMoreThanTheLastReadingHad() {
-    StragglerNotice late = new StragglerNotice(1000, 0).withLateSchema().answered().corrected();
+    StragglerNotice late =
+        new StragglerNotice(1000, 0).withLateSchema(false).answered().corrected();
     StragglerNotice both = StragglerNotice.parse(late.toBytes()).orElseThrow().found(1);
 
     assertThat(late.offsets()).isOne();
-    assertThat(both).isEqualTo(new StragglerNotice(1000, 2, false, false, 1, ""));
-    assertThat(both.withLateSchema().offsets()).isEqualTo(3);
+    assertThat(both).isEqualTo(new StragglerNotice(1000, 2, false, false, 1, "", false));
+    assertThat(both.withLateSchema(false).offsets()).isEqualTo(3);
   }
 
   @Test

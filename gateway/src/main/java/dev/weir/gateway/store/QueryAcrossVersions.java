@@ -34,7 +34,13 @@ import java.util.stream.IntStream;
 final class QueryAcrossVersions {
 
   /** The part of a range that lies in one version. */
-  record Part(QueryResultHistory history, long fromMs, long toMs) {}
+  record Part(QueryResultHistory history, long fromMs, long toMs) {
+
+    /** Whether its sums may be too high as well as too low. */
+    boolean isMisread() {
+      return history.isMisreadIn(fromMs, toMs) || history.facts().hasMisreadIn(fromMs, toMs);
+    }
+  }
 
   /** Gives the rows of single windows, or throws {@link UnanswerableException}. */
   interface Rows {
@@ -253,7 +259,7 @@ final class QueryAcrossVersions {
         counts(fromMs, toMs),
         unusedFor(fromMs, toMs),
         parts.stream().mapToLong(its -> its.history.facts().uses(its.fromMs, its.toMs)).sum(),
-        parts.stream().anyMatch(its -> its.history.isMisreadIn(its.fromMs, its.toMs)));
+        parts.stream().anyMatch(Part::isMisread));
   }
 
   /** The unused events that a range may lack. Any version may have counted them. */
@@ -351,12 +357,11 @@ final class QueryAcrossVersions {
           boundsMs.stream().map(ms -> Math.max(part.fromMs, Math.min(part.toMs, ms))).toList();
       List<RangeContributions> own =
           history.cover().spans(within, wanted -> rows.at(history, wanted));
-      boolean isMisread = history.isMisreadIn(part.fromMs, part.toMs);
       UnaryOperator<ShardContribution> convert =
-          OtherVersionContribution.converter(history, as, rules, isMisread);
+          OtherVersionContribution.converter(history, as, rules, part.isMisread());
       for (int index = 0; index < spans.size(); index++) {
         spans.get(index).addAll(own.get(index), convert);
-        if (isMisread) {
+        if (history.isMisreadIn(part.fromMs, part.toMs)) {
           spans.get(index).count(own.get(index).counts().toDisbelieve());
         }
       }

@@ -296,6 +296,11 @@ record RangeFacts(
     return periods.summaries(positionMs, positionMs + 1).stream().findAny();
   }
 
+  /** Whether a window in a range was read by the wrong schema, and has not been corrected. */
+  boolean hasMisreadIn(long fromMs, long toMs) {
+    return shortIn(fromMs, toMs).stream().anyMatch(atMs -> shortWindows.isMisread(rules, atMs));
+  }
+
   /** The positions of the windows in a range that lack stragglers. */
   NavigableSet<Long> shortIn(long fromMs, long toMs) {
     return shortWindows.in(

@@ -253,7 +253,7 @@ public final class ResultStore {
 
   /** Opens totals over the window before a boundary, until a recount has its stragglers. */
   public synchronized void add(StragglerNotice notice) {
-    if (catalog.shortWindows().note(notice.boundaryMs(), notice.offsets())) {
+    if (catalog.shortWindows().note(notice)) {
       totals.forgetSpans();
       recounts++;
       revision++;

@@ -4,6 +4,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.gateway.totals.TotalsRules;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -29,6 +30,9 @@ final class ShortWindows {
    */
   private final NavigableMap<Long, Panes> suspectedBefore = new TreeMap<>();
 
+  /** The boundaries before which a window was read by the wrong schema. */
+  private final NavigableSet<Long> misreadBefore = new TreeSet<>();
+
   private record Panes(long fromMs, long toMs) {}
 
   /** Takes what the window that starts at a time says, and returns whether that was news. */
@@ -40,7 +44,30 @@ final class ShortWindows {
     return isNews;
   }
 
-  /** The same for a window of any query. */
+  /** The same for a notice. */
+  boolean note(StragglerNotice notice) {
+    boolean isNews = notice.isMisread() && misreadBefore.add(notice.boundaryMs());
+    return note(notice.boundaryMs(), notice.offsets()) || isNews;
+  }
+
+  /** Whether a window that is {@linkplain #in short} may also have too much. */
+  boolean isMisread(TotalsRules rules, long positionMs) {
+    long closedByMs = positionMs + rules.schedule().slideMs() + rules.schedule().latenessMs();
+    return !misreadBefore
+        .subSet(positionMs - earlinessMs(rules), false, closedByMs, true)
+        .isEmpty();
+  }
+
+  private static long earlinessMs(TotalsRules rules) {
+    return rules
+        .query()
+        .composition()
+        .flatMap(ComposedQuery::eventTime)
+        .map(EventTime::earlinessMs)
+        .orElse(0L);
+  }
+
+  /** As {@link #note(long, long)}, for a window of any query. */
   boolean note(TotalsRules rules, long positionMs, long offsets) {
     Optional<ComposedQuery> composition = rules.query().composition();
     if (composition.isEmpty() || offsets == 0) {
@@ -58,6 +85,7 @@ final class ShortWindows {
 
   void clear() {
     foundBefore.clear();
+    misreadBefore.clear();
     suspectedBefore.clear();
   }
 
@@ -72,13 +100,7 @@ final class ShortWindows {
       return new TreeSet<>();
     }
     ResultSchedule schedule = rules.schedule();
-    long earlinessMs =
-        rules
-            .query()
-            .composition()
-            .flatMap(ComposedQuery::eventTime)
-            .map(EventTime::earlinessMs)
-            .orElse(0L);
+    long earlinessMs = earlinessMs(rules);
     long openAfterMs = fromMs - earlinessMs;
     long closedByMs = toMs + schedule.latenessMs();
     NavigableMap<Long, Long> owed = new TreeMap<>();

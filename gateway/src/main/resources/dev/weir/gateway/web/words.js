@@ -8,6 +8,7 @@ const REASONS = new Map([
   ['accuracy', 'the range is wider than the target'],
   ['misread', 'an earlier release of Weir may have misread this query'],
   ['uncertain_cut', 'some events may belong to a neighbouring window, so the range allows for the worst'],
+  ['unconfirmed_schema', 'the schema registry was silent, so events were read by a copy of their schema'],
   ['missing_input', 'some events could not be read in time, so the range allows for the worst'],
   ['invalid_input', 'some events in the stream were malformed, and add nothing to sums'],
   ['too_many_groups', 'there were more groups than fit in memory, so the range allows for those left out'],

@@ -107,6 +107,19 @@ class ShortWindowsTest {
   }
 
   @Test
+  void aWindowThatWasReadByTheWrongSchemaHasNoLowerBoundEitherUntilItIsCorrected() {
+    var notice = new StragglerNotice(START + 2 * WINDOW, 0).withLateSchema(true).owedTo("topics");
+    store.add(StragglerNotice.parse(notice.toBytes()).orElseThrow());
+
+    assertThat(spendOfFirst(2).low()).isLessThanOrEqualTo(100);
+    assertThat(spendOfFirst(2).high()).isInfinite();
+    assertExact(1, 100);
+
+    store.addRecount(window(1, 10).with(INCLUDED, 1).correction());
+    assertExact(2, 110);
+  }
+
+  @Test
   void theNextVersionOfTheJobCanSayThatAWindowIsShort() {
     log.change(store, 2, UnaryOperator.identity());
     store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());

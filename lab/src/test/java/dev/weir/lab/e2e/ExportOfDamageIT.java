@@ -190,7 +190,7 @@ class ExportOfDamageIT {
             .findFirst()
             .orElseThrow()
             .windowEnd();
-    byte[] notice = new StragglerNotice(endMs, 0).withLateSchema().toBytes();
+    byte[] notice = new StragglerNotice(endMs, 0).withLateSchema(false).toBytes();
     try (var producer = site.kafka().producer(Map.of())) {
       producer
           .send(

@@ -209,6 +209,54 @@ class SchemaMissesIT {
     assertThat(has(site.topics().corrections(), "\"low\":7,")).isTrue();
   }
 
+  @Test
+  void orThoughTheSchemasTopicIsLostToo() throws Exception {
+    send(IntStream.of(1));
+    await().atMost(Site.PATIENCE).until(() -> has(site.topics().recounts(), "invalid_input"));
+    node.kill();
+    try (Admin admin = site.kafka().admin()) {
+      admin
+          .deleteTopics(List.of(site.topics().recountLedger(), site.topics().schemas()))
+          .all()
+          .get();
+    }
+    registry.register(1, "AVRO", SCHEMA.formatted("items", "price"));
+
+    site.startNode("--roles", "reader,merger");
+
+    awaitCorrectionWith("\"low\":7,");
+  }
+
+  @Test
+  void aResultIsFlaggedWhileTheRegistryIsSilentAndIsRecountedOnceItAnswers() {
+    registry.register(1, "AVRO", SCHEMA.formatted("price", "items"));
+    send(IntStream.of(1));
+    awaitKey(site.topics().schemas(), "1@.*");
+    registry.failWith(503);
+    await().atMost(Site.PATIENCE).until(() -> registry.refusals() > 1);
+    send(IntStream.of(1, 1, 1));
+    await().atMost(Site.PATIENCE).until(() -> has(site.topics().results(), "unconfirmed_schema"));
+    var flagged =
+        site.results(site.topics().results()).stream()
+            .filter(record -> record.reasons().contains("unconfirmed_schema"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(flagged.text()).contains("\"degraded\":true");
+
+    registry.failWith(0);
+
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                site.results(site.topics().recounts()).stream()
+                    .anyMatch(
+                        record ->
+                            record.windowStart() == flagged.windowStart()
+                                && record.isRow()
+                                && record.reasons().isEmpty()));
+  }
+
   /** An event of each id, whose numbers are 1 and 7. */
   private void send(IntStream ids) {
     try (var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {

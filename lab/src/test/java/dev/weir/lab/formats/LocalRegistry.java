@@ -17,7 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Answers the two questions that Weir asks of a schema registry, in Confluent's REST API. */
+/** Answers the questions that Weir asks of a schema registry, in Confluent's REST API. */
 public final class LocalRegistry implements AutoCloseable {
 
   private final HttpServer server;
@@ -54,6 +54,11 @@ public final class LocalRegistry implements AutoCloseable {
   public void serve(String path, String json, String schema) throws IOException {
     ObjectNode answer = (ObjectNode) new ObjectMapper().readTree(json.replace('\'', '"'));
     answers.put(path, JsonRecords.write(answer.put("schema", schema)));
+  }
+
+  /** Gives a list of names to a path and perhaps its query. */
+  public void list(String path, String... names) {
+    answers.put(path, JsonRecords.write(names));
   }
 
   public void forget(int id) {

@@ -9,6 +9,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.query.JobFile;
+import dev.weir.query.binary.RegistryPatience;
 import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.decode.Decoders;
 import java.io.IOException;
@@ -63,6 +64,43 @@ class RegistryFeaturesTest {
     registry.serve(OF_TOPIC, IN_EAST.formatted(""), FIRST);
 
     assertThat(integerOf(EVENT)).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"com.shop.M, false", "t-value, true"})
+  void anIdOfTwoContextsIsReadOnlyIfTheTopicsSubjectHasIt(String user, boolean isRead)
+      throws IOException {
+    registry.list("/contexts", ".", ".east");
+    registry.register(1, "PROTOBUF", SECOND);
+    registry.list("/schemas/ids/1/subjects?subject=:.:", user);
+    registry.serve("/schemas/ids/1?subject=:.east:", PROTO, FIRST);
+    registry.list("/schemas/ids/1/subjects?subject=:.east:", ":.east:com.shop.M");
+    Events events = reading("protobuf", "type: integer");
+    SavedSchema.setPatience(registry.address(), RegistryPatience.OF_COMMAND);
+
+    String problem = events.decode(EVENT, new Event(1));
+
+    assertThat(problem).matches(why -> isRead ? why == null : why.contains("the contexts [.east]"));
+  }
+
+  @Test
+  void anEventThatIsWellFormedWithAndWithoutZigzagIsRefused() {
+    registry.register(
+        1,
+        "PROTOBUF",
+        """
+        syntax = 'proto3';
+        message A {}
+        message B { int32 v = 1; int32 w = 2; }
+        message C { message N0 {} message N1 {} message N2 {} message N3 {} message N4 {}
+          message N5 {} message N6 {} message N7 {} message N8 { int32 v = 2; bytes more = 3; } }""");
+    Events events = reading("protobuf", "type: integer");
+
+    assertThat(events.read(event("0202" + "0805" + "1007"))).isEqualTo("5");
+    // It is N8 with v = 26 and 25 more bytes, or B with v = 16 and an unknown field of 26 bytes.
+    assertThat(events.read(event("020208" + "101a" + "1a19" + "07".repeat(25))))
+        .contains("older client");
+    assertThat(events.read(event("0202" + "0806"))).isEqualTo("6");
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
@@ -40,6 +41,9 @@ final class ConfluentFormatReader implements RecordReader {
   private long lastHead;
   private int passed;
   private RecordReader last;
+
+  /** Whether that reader was chosen by more than those first bytes. */
+  private boolean isForOneEvent;
 
   /** The same reader, even where the next event may not be given to it unasked. */
   private RecordReader chosen;
@@ -124,8 +128,9 @@ final class ConfluentFormatReader implements RecordReader {
               : unreadable(id, "the registry has given its id to two schemas");
       byId.put(id, chooser);
     }
+    isForOneEvent = false;
     RecordReader reader = chooser.readerOf(buffer, start + HEADER_BYTES, length - HEADER_BYTES);
-    last = passed <= Long.BYTES ? reader : null;
+    last = passed <= Long.BYTES && !isForOneEvent ? reader : null;
     lastHead = head;
     return reader;
   }
@@ -151,7 +156,7 @@ final class ConfluentFormatReader implements RecordReader {
       return (buffer, start, length) ->
           chooseMessage(
               file,
-              CodedInputStream.newInstance(buffer, start, length),
+              () -> CodedInputStream.newInstance(buffer, start, length),
               type ->
                   byType.computeIfAbsent(type, first -> rules.protobuf(type, members, scanner)));
     } catch (RuntimeException e) {
@@ -177,10 +182,14 @@ final class ConfluentFormatReader implements RecordReader {
    *
    * <p>The numbers are zigzag varints, but older Python and .NET clients write plain ones. An odd
    * count shows that, since it would be negative. After an even one, half of the indexes are left
-   * over, and any below 8 makes the message malformed.
+   * over, and any below 8 makes the message malformed. An event that is well formed both ways is
+   * refused.
    */
   private RecordReader chooseMessage(
-      FileDescriptor file, CodedInputStream in, Function<Descriptor, RecordReader> readers) {
+      FileDescriptor file,
+      Supplier<CodedInputStream> event,
+      Function<Descriptor, RecordReader> readers) {
+    CodedInputStream in = event.get();
     List<Descriptor> types;
     try {
       int count = in.readRawVarint32();
@@ -207,7 +216,21 @@ final class ConfluentFormatReader implements RecordReader {
                       .formatted(types.get(0).getName(), types.get(1).getName()));
     }
     passed += in.getTotalBytesRead();
-    return readers.apply(types.get(0));
+    Descriptor named = types.get(0);
+    RecordReader standard = readers.apply(named);
+    if (!PlainIndexes.mayBeIn(file, event.get())) {
+      return standard;
+    }
+    isForOneEvent = true;
+    return PlainIndexes.messageOf(file, event.get())
+        .map(
+            other ->
+                refusing(
+                    "the message"
+                        + Decoder.UNREADABLE_SCHEMA
+                        + "it is %s, or %s from an older client"
+                            .formatted(named.getName(), other.getName())))
+        .orElse(standard);
   }
 
   private static int index(CodedInputStream in, boolean isPlain) throws IOException {
@@ -215,7 +238,7 @@ final class ConfluentFormatReader implements RecordReader {
   }
 
   /** The messages that some further indexes name, by either way of counting. */
-  private static List<Descriptor> nestedTypes(
+  static List<Descriptor> nestedTypes(
       Descriptor outermost, CodedInputStream in, int indexes, boolean isPlain) throws IOException {
     Descriptor withoutMaps = outermost;
     Descriptor withMaps = outermost;

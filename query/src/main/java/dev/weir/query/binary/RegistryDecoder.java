@@ -53,6 +53,11 @@ public final class RegistryDecoder implements Decoder {
     lastKnownId = ConfluentFormatReader.NO_ID;
   }
 
+  @Override
+  public boolean isRegistrySilent() {
+    return schemas.isSilent();
+  }
+
   /** An event with no schema is passed on with no bytes, which makes it invalid. */
   private int readableLength(byte[] buffer, int start, int length) {
     int id = ConfluentFormatReader.idOf(buffer, start, length);

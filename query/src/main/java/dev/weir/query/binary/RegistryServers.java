@@ -36,6 +36,7 @@ public final class RegistryServers {
 
   private final List<String> servers;
   private volatile int answering;
+  private volatile boolean isSilent;
 
   RegistryServers(String address) {
     servers =
@@ -83,16 +84,36 @@ public final class RegistryServers {
       try {
         Optional<JsonNode> answer = ask(servers.get(server) + path);
         answering = server;
+        isSilent = false;
         return answer;
       } catch (IOException noAnswer) {
         if (tried == servers.size() - 1) {
+          isSilent = true;
           throw noAnswer;
         }
       }
     }
   }
 
-  private static Optional<JsonNode> ask(String address) throws IOException {
+  /** Whether no server answered the last {@link #get}. */
+  boolean isSilent() {
+    return isSilent;
+  }
+
+  /** The names at a path. There are none if it gives no list, which not every registry does. */
+  List<String> names(String path) {
+    try {
+      HttpURLConnection request = request(servers.get(answering) + path);
+      try (InputStream body = request.getInputStream()) {
+        JsonNode answer = JSON.readTree(body);
+        return answer.isArray() ? answer.valueStream().map(JsonNode::asText).toList() : List.of();
+      }
+    } catch (IOException noList) {
+      return List.of();
+    }
+  }
+
+  private static HttpURLConnection request(String address) throws IOException {
     URL url = urlOf(address).orElseThrow(() -> new MalformedURLException(address));
     var request = (HttpURLConnection) url.openConnection();
     request.setConnectTimeout(TIMEOUT_MS);
@@ -105,6 +126,11 @@ public final class RegistryServers {
       String encoded = Base64.getEncoder().encodeToString(login.getBytes(UTF_8));
       request.setRequestProperty("Authorization", "Basic " + encoded);
     }
+    return request;
+  }
+
+  private static Optional<JsonNode> ask(String address) throws IOException {
+    HttpURLConnection request = request(address);
     int status = request.getResponseCode();
     try (InputStream body = status < 400 ? request.getInputStream() : request.getErrorStream()) {
       boolean mayBeAnswer = body != null && (status == 200 || status == 404);

@@ -97,6 +97,9 @@ final class SchemaCache {
   /** By id, when the last question was put whose answer agreed with all that events are read by. */
   private final Map<Integer, Long> confirmedNanos = new ConcurrentHashMap<>();
 
+  /** By id, why the registry's answer is of no use. */
+  private final Map<Integer, String> ambiguities = new ConcurrentHashMap<>();
+
   private final Map<Integer, CompletableFuture<Boolean>> pending = new ConcurrentHashMap<>();
   private final ExecutorService asker = Executors.newSingleThreadExecutor(SchemaCache::daemon);
 
@@ -263,7 +266,7 @@ final class SchemaCache {
   boolean refresh(int id) {
     try {
       long askedNanos = System.nanoTime();
-      Optional<Registered> answer = registry.schema(subject, id);
+      Optional<Registered> answer = fetch(id);
       boolean isAsRead =
           Registered.areAlike(
               Stream.of(answer.stream(), Stream.ofNullable(known.get(id)), copiesOf(id).stream())
@@ -279,6 +282,19 @@ final class SchemaCache {
       LOG.debug("The schema registry at {} does not answer", registry.address(), e);
       return false;
     }
+  }
+
+  /** An id that the job has used keeps its context, whatever others the registry gains. */
+  private Optional<Registered> fetch(int id) throws IOException {
+    Optional<Registered> answer = registry.schema(subject, id);
+    if (answer.isPresent() && !hasSchema(id) && saved(id).isEmpty()) {
+      registry.requireOneContext(subject, id, answer.get());
+    }
+    return answer;
+  }
+
+  boolean isSilent() {
+    return registry.isSilent();
   }
 
   /** A schema is not replaced before it is saved. */
@@ -374,8 +390,11 @@ final class SchemaCache {
   /** Why an event is not read, if {@link #find} had no schema for it. */
   String whyNone(int id) {
     return givenUp && shared.patience == RegistryPatience.OF_COMMAND
-        ? "schema %d%sthe registry at %s does not answer"
-            .formatted(id, Decoder.UNREADABLE_SCHEMA, registry.address())
+        ? "schema "
+            + id
+            + Decoder.UNREADABLE_SCHEMA
+            + ambiguities.getOrDefault(
+                id, "the registry at " + registry.address() + " does not answer")
         : Decoder.NO_SCHEMA + id;
   }
 
@@ -424,6 +443,9 @@ final class SchemaCache {
       return true;
     } catch (IOException e) {
       failing = true;
+      if (e instanceof SchemaRegistry.AmbiguousIdException) {
+        ambiguities.put(id, e.getMessage());
+      }
       if (System.nanoTime() - warnedNanos >= REMINDER_NANOS) {
         warnedNanos = System.nanoTime();
         LOG.error(
@@ -441,7 +463,7 @@ final class SchemaCache {
    */
   private Optional<Registered> askOrUseCopy(int id) throws IOException {
     try {
-      return registry.schema(subject, id).or(() -> saved(id));
+      return fetch(id).or(() -> saved(id));
     } catch (IOException noAnswer) {
       return Optional.of(saved(id).orElseThrow(() -> noAnswer));
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +48,15 @@ final class SchemaRegistry {
     }
   }
 
+  /** The registry has several answers, which is as good as none. */
+  static final class AmbiguousIdException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    AmbiguousIdException(String message) {
+      super(message);
+    }
+  }
+
   /** A reference further down a chain than this counts as not found, so that no stack overflows. */
   private static final int LONGEST_CHAIN = 500;
 
@@ -75,6 +85,38 @@ final class SchemaRegistry {
       found = servers.get(path);
     }
     return found.isEmpty() ? Optional.empty() : withReferences(found.get());
+  }
+
+  boolean isSilent() {
+    return servers.isSilent();
+  }
+
+  /**
+   * Throws if another context has another schema with this id, and neither the address nor the
+   * subject says which is meant. An event names no context.
+   */
+  void requireOneContext(String subject, int id, Registered found) throws IOException {
+    List<String> contexts = address.contains("/contexts/") ? List.of() : servers.names("/contexts");
+    List<String> rivals = new ArrayList<>();
+    for (String context : contexts.size() > 1 ? contexts : List.<String>of()) {
+      String inContext = "?subject=" + encoded(":" + context + ":");
+      List<String> users = servers.names("/schemas/ids/" + id + "/subjects" + inContext);
+      if (users.stream().anyMatch(user -> user.equals(contextOf(user) + subject))) {
+        return;
+      }
+      Optional<JsonNode> its =
+          users.isEmpty() ? Optional.empty() : servers.get("/schemas/ids/" + id + inContext);
+      Optional<Registered> rival = its.isEmpty() ? Optional.empty() : withReferences(its.get());
+      if (rival.filter(other -> !Registered.areAlike(List.of(found, other))).isPresent()) {
+        rivals.add(context);
+      }
+    }
+    if (!rivals.isEmpty()) {
+      throw new AmbiguousIdException(
+          ("its id stands for another schema in the contexts %s, and the subject %s has it in none."
+                  + " End the registry's address with /contexts/:.NAME:, or /contexts/:.: for the default")
+              .formatted(rivals, subject));
+    }
   }
 
   /** Empty if one is not found, which may not last any more than it does for an id. */

@@ -65,6 +65,11 @@ final class SourcesDecoder implements Decoder {
   }
 
   @Override
+  public boolean isRegistrySilent() {
+    return bySource.stream().anyMatch(Decoder::isRegistrySilent);
+  }
+
+  @Override
   public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
     current.expect(buffer, starts, lengths, count);
   }

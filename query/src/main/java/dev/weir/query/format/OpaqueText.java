@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Text that stands in the place of data which Weir cannot see. */
 public final class OpaqueText {
@@ -21,6 +22,9 @@ public final class OpaqueText {
           Base64.getEncoder().encodeToString(UNAVAILABLE.getBytes(ISO_8859_1)),
           HexFormat.of().formatHex(UNAVAILABLE.getBytes(ISO_8859_1)),
           "{\"%1$s\":\"%1$s\"}".formatted(UNAVAILABLE));
+
+  /** A brace before a quote, a space or a line's end, or a bracket before a brace. */
+  private static final Pattern IN_BASE64 = Pattern.compile("eyJ|eyAi|ewo[gJi]|ew0K|W3s[iK]");
 
   /** A bit for each of their lengths, modulo 64. */
   private static final long LENGTHS = MARKS.stream().mapToLong(mark -> 1L << mark.length()).sum();
@@ -50,8 +54,8 @@ public final class OpaqueText {
 
   /**
    * Whether a path that meets this text may have a value beyond it: it is a mark, or begins as a
-   * JSON object or array does, even one that is quoted again. Other text, such as "unknown" in
-   * place of an object, has no members.
+   * JSON object or array does, even one that is quoted again or in Base64. Other text, such as
+   * "unknown" in place of an object, has no members.
    */
   public static boolean mayHaveMembers(String text) {
     String start = text.stripLeading();
@@ -59,6 +63,7 @@ public final class OpaqueText {
         || start.startsWith("[")
         || start.startsWith("\"{")
         || start.startsWith("\"[")
+        || IN_BASE64.matcher(start).lookingAt()
         || isUnavailable(text);
   }
 }

@@ -10,7 +10,11 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
+import dev.weir.core.merge.PastStratumRates;
+import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.sample.BatchScanner;
@@ -30,6 +34,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -270,6 +275,44 @@ class SchemaCacheTest {
     answer = "{\"error\":\"There is no registry here\"}";
 
     assertThat(findsChange(partial)).isFalse();
+  }
+
+  @Test
+  void itsResultsAreThenFlaggedAndSoAreTheirReplaysButNotTheirRecounts() {
+    answer = EMPTY_RECORD;
+    BatchScanner scanner = scanner(address);
+    assertThat(reasonsOf(savedAndScanned(scanner))).isEmpty();
+    answer = "{\"error\":\"There is no registry here\"}";
+    SavedSchema.checkAgainAt(address);
+    BatchScanner.Output unconfirmed = savedAndScanned(scanner);
+    answer = EMPTY_RECORD;
+    SavedSchema.checkAgainAt(address);
+
+    BatchScanner.Output replayed =
+        SamplingRecord.parse(unconfirmed.samplingRecord().toBytes())
+            .orElseThrow()
+            .replay(
+                scanner,
+                (partition, from, to, each) -> each.accept(BatchOfValues.ofSchemaIds(1, 2)));
+
+    assertThat(reasonsOf(unconfirmed)).containsExactly(Result.Reason.UNCONFIRMED_SCHEMA);
+    assertThat(reasonsOf(replayed)).containsExactly(Result.Reason.UNCONFIRMED_SCHEMA);
+    assertThat(reasonsOf(savedAndScanned(scanner))).isEmpty();
+    assertThat(
+            RecountResultBuilder.result(
+                    new CompiledJob(job(address)), 0, 0, unconfirmed.partials(), 10)
+                .answers())
+        .allMatch(RecountResultBuilder::isExact);
+  }
+
+  private Set<Result.Reason> reasonsOf(BatchScanner.Output read) {
+    var compiled = new CompiledJob(job(address));
+    List<Partial> sent = Partial.parse(read.partials().get(0).toBytes()).stream().toList();
+    var sums = new WindowSums(compiled, sent, List.of(), PastStratumRates.NONE, 10);
+    return ResultBuilder.result(compiled, 0, 0, sums, PriorWindowEvidence.none(compiled))
+        .answers()
+        .get(0)
+        .reasons();
   }
 
   @Test

@@ -12,6 +12,7 @@ final class DegradedReasons {
   static final String UNCERTAIN_CUT = "uncertain_cut";
   static final String LATE_INPUT = "late_input";
   static final String TOO_MANY_GROUPS = "too_many_groups";
+  static final String UNCONFIRMED_SCHEMA = "unconfirmed_schema";
   static final Set<String> ALL =
       Set.of(
           LATE_INPUT,
@@ -20,7 +21,8 @@ final class DegradedReasons {
           MISSING_INPUT,
           INVALID_INPUT,
           TOO_MANY_GROUPS,
-          MISREAD);
+          MISREAD,
+          UNCONFIRMED_SCHEMA);
 
   private DegradedReasons() {}
 }

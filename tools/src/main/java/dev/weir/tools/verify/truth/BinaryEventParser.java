@@ -2,6 +2,7 @@ package dev.weir.tools.verify.truth;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DescriptorProtos.UninterpretedOption;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -111,6 +112,9 @@ final class BinaryEventParser {
     try {
       if (schema.orElse(null) instanceof FileDescriptor file) {
         Descriptor type = framed ? indexed(file, in) : named(file);
+        if (framed && isOlderClientsToo(file, value)) {
+          return null;
+        }
         // Keeping unknown fields can take quadratic time, and a hundred times the event's size.
         var parser =
             DiscardUnknownFieldsParser.wrap(
@@ -233,6 +237,28 @@ final class BinaryEventParser {
       throw new IOException("the indexes name no one message");
     }
     return named.get(0);
+  }
+
+  /** Whether an even count of plain indexes also names a message that has just these fields. */
+  private static boolean isOlderClientsToo(FileDescriptor file, byte[] value) {
+    var in = CodedInputStream.newInstance(value, HEADER_BYTES, value.length - HEADER_BYTES);
+    try {
+      int count = in.readRawVarint32();
+      if (count == 0 || count % 2 != 0) {
+        return false;
+      }
+      Descriptor outermost = file.getMessageTypes().get(in.readRawVarint32());
+      List<Integer> indexes = new ArrayList<>();
+      while (--count > 0) {
+        indexes.add(in.readRawVarint32());
+      }
+      Descriptor type =
+          nested(outermost, indexes, false).or(() -> nested(outermost, indexes, true)).orElse(null);
+      return type != null
+          && DynamicMessage.parseFrom(type, in).getUnknownFields().asMap().isEmpty();
+    } catch (IOException | IndexOutOfBoundsException notSo) {
+      return false;
+    }
   }
 
   private static Optional<Descriptor> nested(

@@ -33,7 +33,8 @@ final class LegalValues {
 
   /** Whether text may hold what a path is looking for. */
   static boolean hidesMembers(String text) {
-    return UNAVAILABLE.contains(text) || text.strip().matches("(?s)\"?[{\\[].*");
+    return UNAVAILABLE.contains(text)
+        || text.strip().matches("(?s)(\"?[{\\[]|eyJ|eyAi|ewo[gJi]|ew0K|W3s[iK]).*");
   }
 
   /** Whether an array with these items, or a map with these keys, is Debezium's mark for one. */

@@ -206,6 +206,9 @@ class OtherProducersTest {
         "\\u007b} | invalid",
         "\\'{} | invalid",
         MARK + " | invalid",
+        "eyJiIjoieCJ9 | invalid",
+        "W3siYiI6IngifV0= | invalid",
+        "eye | null",
         "unknown | null"
       })
   void aPathThatMeetsJsonInTextIsInvalid(String text, String read) {
