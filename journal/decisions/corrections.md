@@ -61,7 +61,7 @@ Each note of a missed schema is now written to the schemas topic as well as the 
 - *Reading every window with an invalid event again when the ledger is new* lost. It would open up to six days of totals, and finds no window that was read by an unconfirmed copy.
 - *Moving the notes to the schemas topic* lost. That only moves the single copy, and a scan's notes must precede its report in one partition, or the coordinator could publish first.
 
-Losing both topics still forgets them.
+If both topics are lost, [those windows are read again after all](../bugs/formats/notes-of-schemas-lost-twice.md).
 
 ## Withdrawing rows
 

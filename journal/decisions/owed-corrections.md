@@ -38,7 +38,7 @@ All three believed that a correction had been written, or had not, on evidence t
 
 - A window that had a notice and still awaited its first recount got no correction if that recount was given up. The notice now decides, and not the backlog.
 - A flagged window that could not be read raised no notice. The coordinator now takes the gap between the two results' offsets, and searches the log's index as it does with recounts off.
-  If the stragglers have expired too, nothing says how far back they reached, which is [a limit](../../docs/concepts/limits.md#input).
+  If the stragglers have expired too, nothing says how far back they reached, so [every window that they may be in is opened](../bugs/time/expired-stragglers.md).
 - An export that started while the corrections topic was absent never followed it.
 
 **Tests.** `CorrectionsIT` steps a real clock back with recounts off. `OwedCorrectionsIT` takes an old notice through a correction, expired input and a deleted topic, under one running export.
