@@ -44,9 +44,9 @@ class AbsentNodeIT {
   @Test
   void aBillHasTheStragglersThatNoResultHasShown() throws Exception {
     try (WatchedJob job = withClocks()) {
-      long[] windowsMs = stragglerWithNoNode(job);
+      long windowMs = stragglerWithNoNode(job);
 
-      String bill = run(job, "bill", "--from", windowsMs[0], "--to", windowsMs[1] + WINDOW_MS);
+      String bill = run(job, "bill", "--from", windowMs, "--to", windowMs + WINDOW_MS);
 
       assertThat(bill).contains("\"eu\",2");
     }
@@ -56,15 +56,14 @@ class AbsentNodeIT {
   void stragglersThatExpireUnreadOpenEveryWindowBackToTheLastEvent() throws Exception {
     try (WatchedJob job = withClocks();
         Admin admin = job.cluster.kafka().admin()) {
-      long[] windowsMs = stragglerWithNoNode(job);
+      long windowMs = stragglerWithNoNode(job);
       job.send();
       var input = new TopicPartition(WatchedJob.INPUT, 0);
       admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(2))).all().get();
 
       job.startNode();
 
-      String path =
-          "/api/queries/q/totals?from=%d&to=%d".formatted(windowsMs[0], windowsMs[1] + WINDOW_MS);
+      String path = "/api/queries/q/totals?from=%d&to=%d".formatted(windowMs, windowMs + WINDOW_MS);
       await()
           .atMost(WatchedJob.PATIENCE)
           .ignoreExceptions()
@@ -95,7 +94,7 @@ class AbsentNodeIT {
   void aNodeThatSleptThroughARestoreWritesNothingIntoTheLoadedJob() throws Exception {
     try (WatchedJob job = new WatchedJob(folder, JOB, 1, false)) {
       job.startNode();
-      awaitResultAfter(job, job.send());
+      awaitResultOf(job, job.send());
       run(job, "totals", "save", "--to", folder.resolve("copy"));
       job.node.pause();
       await().atMost(WatchedJob.PATIENCE).untilAsserted(() -> run(job, "remove", "--yes"));
@@ -132,7 +131,7 @@ class AbsentNodeIT {
       job.cluster.brokers().get(2).stop();
 
       job.node.start();
-      awaitResultAfter(job, windowMs);
+      awaitResultOf(job, windowMs);
 
       assertThat(windows(job))
           .filteredOn(window -> window.path("window_start").asLong() == windowMs)
@@ -146,31 +145,35 @@ class AbsentNodeIT {
     return new WatchedJob(folder, JOB, 1, true).withLog(true);
   }
 
-  /** Gives the windows of an event and of a straggler, which is well before the last result's. */
-  private static long[] stragglerWithNoNode(WatchedJob job) {
+  /**
+   * Gives the window of an event, which is some before the last result's. A straggler with an older
+   * stamp follows that event in the log, and so is in the same window.
+   */
+  private static long stragglerWithNoNode(WatchedJob job) {
     job.startNode();
-    awaitResultAfter(job, System.currentTimeMillis());
-    long firstMs = job.send();
-    awaitResultAfter(job, firstMs + 8 * WINDOW_MS);
+    awaitResultOf(job, history(job).first().firstWindowMs());
+    long windowMs = job.send();
+    for (int later = 0; later < 4; later++) {
+      awaitResultOf(job, windowMs + later * WINDOW_MS);
+    }
     job.node.stop();
     long stoppedMs = System.currentTimeMillis();
-    job.broker.clock().shift((double) (firstMs - stoppedMs) / 1e3);
-    await().atMost(WatchedJob.PATIENCE).until(() -> job.broker.readClockMs() < stoppedMs);
-    long stragglersMs = job.send();
+    job.broker.clock().shift(-300);
+    await().atMost(WatchedJob.PATIENCE).until(() -> job.broker.readClockMs() < windowMs);
+    assertThat(job.send()).isLessThan(windowMs);
     job.broker.clock().shift(0);
     await().atMost(WatchedJob.PATIENCE).until(() -> job.broker.readClockMs() > stoppedMs);
-    assertThat(stragglersMs).isBetween(firstMs, firstMs + 7 * WINDOW_MS);
-    return new long[] {firstMs, stragglersMs};
+    return windowMs;
   }
 
-  private static void awaitResultAfter(WatchedJob job, long timeMs) {
+  private static void awaitResultOf(WatchedJob job, long windowMs) {
     await()
         .atMost(WatchedJob.PATIENCE)
         .ignoreExceptions()
         .until(
             () ->
                 windows(job).stream()
-                    .anyMatch(window -> window.path("window_start").asLong() >= timeMs));
+                    .anyMatch(window -> window.path("window_start").asLong() == windowMs));
   }
 
   private static List<JsonNode> windows(WatchedJob job) {
