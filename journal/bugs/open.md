@@ -15,7 +15,7 @@
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
 | QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
-| KNOWN-21 | Under `--exact`, partials' offsets alone can fill a merger | `MergerTest` |
+| KNOWN-21 | Partials' offsets, and the notes on those that skipped, can fill a merger, even under `--exact` | `MergerTest` |
 | BOUNDS-10 | A new job that is overloaded from its start has wide bounds | `LearnedBoundsTest`, `SkippedRangeBoundsTest`, `SkippedRangeCoverageTest` |
 | BOUNDS-13 | Totals over skipped input are wide until their recounts | `PacedCampaignTotalTest`, `SimulationIT` |
 | J-65 | A group that was partly evicted has a very high upper bound | `ManyGroupsTest` |
@@ -34,5 +34,6 @@
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
+| MOVE-7 | [A move onto a mirror that stamps anew](moves/move-onto-mirror.md) counts what it copied late twice, once that time is accepted | `MovedJobIT` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
