@@ -1,6 +1,6 @@
 # A slow Kafka was taken for other faults, and answered with more work
 
-Found by a reading of the code. Only the first row was then seen, in the simulator.
+Found by a reading of the code. The last two rows were not on its list, and showed in runs.
 
 Each reader thread now times its saves (`SaveTimer`), and its node reports the result (`SaveDelay`). Planners take the median.
 
@@ -15,8 +15,11 @@ Each reader thread now times its saves (`SaveTimer`), and its node reports the r
 | A write was forecast from heartbeats that had queued behind partials | Their offsets show which did (`RoundTrips`) | `RoundTripsTest` |
 | Kafka's delay counted as a merger's lack of CPU, so it left partials out | Not if it mostly waited for them | `OverloadedMergerTest` |
 | Shards reported their gaps in every round, saved or not | Each report is saved before the latest is sent | `SlowReplicationTest`, `PlanSenderTest` |
+| A standby fenced a leader that had seemed idle for a second, since its heartbeats were slow to come | Only the leader's own heartbeats can show that it has been idle | `RivalMergersTest` |
 
-**The last row was not on the list.** It showed as soon as simulated brokers took time by the bytes. With 24 shards and replication at 1.3 times its need, every window after a slowdown missed input.
+**The fencing** showed on real processes with 24 shards, as up to 15 claims in a window, each of which threw a write away.
+
+**The reports of gaps** showed as soon as simulated brokers took time by the bytes. With 24 shards and replication at 1.3 times its need, every window after a slowdown missed input.
 The reports kept their broker 10 s behind, which kept the windows incomplete, which kept the reports coming. With the bound on them, on heartbeats and on readers' reports, of which the engine had the last two already, the second window was on time and whole.
 
 **What failed.** At first no reader that was done got a rival. `./weir simulate peak --runs 1 --seed 76` then missed input: a reader with a tenth of its core is slow to save too. So the rule holds only while most readers' saves take 0.2 s.

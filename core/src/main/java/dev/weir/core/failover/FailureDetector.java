@@ -1,5 +1,7 @@
 package dev.weir.core.failover;
 
+import java.util.OptionalLong;
+
 /**
  * Decides from a shard's heartbeats whether its leader has failed. One thread owns an instance.
  *
@@ -22,6 +24,9 @@ public final class FailureDetector {
   /** Once a result is late, heartbeats are half a second apart, and may take as long to come. */
   private static final long SLOW_RIVAL_LASTS_MS = 1500;
 
+  /** The time between heartbeats once a result is late. */
+  private static final long WORD_LASTS_MS = 500;
+
   private final String node;
   private int unanswered;
   private long rivalUntilMs;
@@ -29,6 +34,9 @@ public final class FailureDetector {
   private long readToMs;
   private long rivalBusyUntilMs;
   private boolean isRivalBusy;
+
+  /** When the other replica sent its last heartbeat, if it said that it leads. */
+  private OptionalLong leaderSentMs = OptionalLong.empty();
 
   public FailureDetector(String node) {
     this.node = node;
@@ -45,6 +53,7 @@ public final class FailureDetector {
       unanswered += heartbeat.leading() || heartbeat.sentMs() < alertSinceMs ? 0 : 1;
     } else if (heartbeat.leading()) {
       unanswered = 0;
+      leaderSentMs = OptionalLong.of(heartbeat.sentMs());
       rivalUntilMs = Math.min(heartbeat.sentMs(), nowMs) + RIVAL_LASTS_MS;
       slowRivalUntilMs = Math.min(heartbeat.sentMs(), nowMs) + SLOW_RIVAL_LASTS_MS;
       if (heartbeat.signs().contains(Heartbeat.Sign.IS_BUSY)) {
@@ -53,6 +62,7 @@ public final class FailureDetector {
       isRivalBusy = heartbeat.sentMs() < rivalBusyUntilMs;
     } else {
       isRivalBusy = false;
+      leaderSentMs = OptionalLong.empty();
       slowRivalUntilMs = 0;
     }
   }
@@ -74,6 +84,14 @@ public final class FailureDetector {
   /** Whether the leader was at work by its last word. One that has died since falls silent. */
   public boolean leaderIsBusy() {
     return isRivalBusy;
+  }
+
+  /**
+   * The time up to which it knows what the leader is doing. Behind a slow log that is long ago, and
+   * the leader may have been at work ever since.
+   */
+  public long knowsOfLeaderUntilMs(long nowMs) {
+    return Math.min(nowMs, leaderSentMs.orElse(nowMs) + WORD_LASTS_MS);
   }
 
   /** Whether another replica has just said that it leads. Its claim may not be saved yet. */

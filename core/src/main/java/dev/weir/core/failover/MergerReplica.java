@@ -293,7 +293,9 @@ public final class MergerReplica {
     } else if (detector.leaderIsInDoubt()) {
       merger.draft(windowMs);
     }
-    if (mayClaim && !detector.leaderIsBusy() && merger.standbyShouldPublish(windowMs, nowMs)) {
+    if (mayClaim
+        && !detector.leaderIsBusy()
+        && merger.standbyShouldPublish(windowMs, detector.knowsOfLeaderUntilMs(nowMs))) {
       claim();
     } else {
       log.poll(WATCH_MS, records);

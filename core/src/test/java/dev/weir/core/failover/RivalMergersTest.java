@@ -35,6 +35,11 @@ class RivalMergersTest {
   /** From a claim's fence to its record. */
   private long claimMs;
 
+  /** For so long after each window's partial is saved, nothing else is. */
+  private long stallMs;
+
+  private int savedRecords;
+
   @Test
   void theSeniorKeepsTheShardIfAClaimIsQuick() {
     claimMs = 400;
@@ -53,6 +58,19 @@ class RivalMergersTest {
     assertThat(publishedWindows).hasSize(6);
   }
 
+  @Test
+  void aLeaderIsNotFencedBecauseTheLogIsSlowToShowThatItIsAtWork() {
+    stallMs = 4000;
+    runForAMinute();
+
+    assertThat(claims).containsExactly("senior");
+    assertThat(publishedWindows).hasSize(6);
+  }
+
+  private boolean isStalled() {
+    return nowMs % Toy.WINDOW_MS < stallMs;
+  }
+
   private void runForAMinute() {
     List<Host> hosts = NODES.stream().map(Host::new).toList();
     for (long untilMs = nowMs + 60_000; nowMs < untilMs; nowMs += TICK_MS) {
@@ -61,6 +79,7 @@ class RivalMergersTest {
         var span = new OffsetSpan(0, 0, 10, true, true, false);
         Partial whole = Toy.partial(offset, nowMs - Toy.WINDOW_MS, span);
         records.add(to -> to.partial(Optional.of(whole), offset));
+        savedRecords = records.size();
       }
       hosts.forEach(Host::tick);
     }
@@ -70,7 +89,7 @@ class RivalMergersTest {
     private static final long serialVersionUID = 1;
   }
 
-  /** One replica and its view of the log. Only a claim takes time. */
+  /** One replica and its view of the log. Only claims and stalls take time. */
   private final class Host implements ShardLog, MergerReplica.Observer {
     private final MergerReplica replica;
     private long heartbeatAtMs;
@@ -129,7 +148,7 @@ class RivalMergersTest {
     public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
       requireUnfenced();
       openLedger = ledger;
-      return Reply.of(nowMs);
+      return () -> isStalled() ? OptionalLong.empty() : OptionalLong.of(nowMs);
     }
 
     @Override
@@ -142,7 +161,7 @@ class RivalMergersTest {
 
     @Override
     public void poll(long timeoutMs, Listener listener) {
-      while (recordsRead < records.size()) {
+      while (recordsRead < (isStalled() ? savedRecords : records.size())) {
         records.get(recordsRead++).accept(listener);
       }
       ledgerPosition = ledgerEnd;
