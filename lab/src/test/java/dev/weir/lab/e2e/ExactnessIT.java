@@ -72,6 +72,12 @@ class ExactnessIT {
   /** More than a merger has room for in the least heap. */
   private static final int FLOOD = 150_000;
 
+  /** So much of a flood follows the clicks. A merger evicts its newest groups, and so those. */
+  private static final int SCROLLS = 35_000;
+
+  /** In the order of sending. A slow flood must not make the clicks late. */
+  private static final List<String> KINDS = List.of("", "view", "click", "scroll");
+
   /** A flood then comes all at once, however slowly it is made. */
   private static final Map<String, Object> LARGE_BATCHES =
       Map.of(
@@ -147,7 +153,7 @@ class ExactnessIT {
   }
 
   private ChildProcess startNode(Site site) {
-    site.limitHeap(inEventTime ? "2200m" : "192m");
+    site.limitHeap(inEventTime ? "2048m" : "192m");
     ChildProcess node = site.startNodeOn(port);
     site.limitHeap("512m");
     return node;
@@ -179,12 +185,14 @@ class ExactnessIT {
     if (onlyClicks) { // Most of a flood is not selected, so that answers stay short.
       all.add(
           IntStream.range(0, FLOOD)
-              .mapToObj(
-                  i ->
-                      new Batch(i + "s".repeat(200), i % 500 == 0 ? "click" : "view", Flaw.NONE, 1))
+              .mapToObj(i -> new Batch(i + "s".repeat(200), kindInFlood(i), Flaw.NONE, 1))
               .toList());
     }
     return all;
+  }
+
+  private static String kindInFlood(int shop) {
+    return shop % 500 == 0 ? "click" : shop < SCROLLS ? "scroll" : "view";
   }
 
   private Batch batch(String shop, String kind, Flaw flaw, int least) {
@@ -205,9 +213,7 @@ class ExactnessIT {
     Wait.untilTime(fromMs);
     batches.stream()
         .filter(each -> each.flaw != Flaw.LATE)
-        .sorted(
-            Comparator.comparing(
-                each -> each.kind.equals("click"))) // A slow flood must not make them late.
+        .sorted(Comparator.comparing(each -> KINDS.indexOf(each.kind)))
         .forEach(each -> send(site, producer, each, System.currentTimeMillis()));
     producer.flush();
     if (changes) {
@@ -246,7 +252,8 @@ class ExactnessIT {
 
   private List<Batch> own(Stretch stretch) {
     return stretch.batches.stream()
-        .filter(each -> each.flaw != Flaw.TOMBSTONE && !(onlyClicks && each.kind.equals("view")))
+        .filter(each -> each.flaw != Flaw.TOMBSTONE)
+        .filter(each -> !onlyClicks || each.flaw == Flaw.JUNK || each.kind.equals("click"))
         .toList();
   }
 
