@@ -7,6 +7,7 @@ Found by a reading of the code, and first listed as a limit.
 **Cause.** The search for stragglers before a window passed over a partition whose log began too late to say. The proof showed that their window cannot be known, which puts every candidate in doubt.
 
 **Fix.** If a window is short and cannot be read, and a partition was idle in it and has since lost the records after it, the window before is short too. That goes on until the partition's last event.
+The first version of this failed its test, since an idle window whose log has expired was recounted as empty. Such a recount is now given up if it finds fewer stragglers than were announced.
 
 **Cost.** Those windows stay open for good, and there is no `accept` for them. A partition that was idle for days opens days of windows, back to the oldest decision. Results do not say which partition had the stragglers, so any that was idle and has expired counts.
 

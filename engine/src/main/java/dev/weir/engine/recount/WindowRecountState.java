@@ -286,10 +286,25 @@ final class WindowRecountState {
     int room = MergerReplicas.roomIn(context.heapForMerging().recountBytes());
     var assembler =
         new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver));
-    return assembler
-        .assemble()
+    Optional<RecountAssembler.Recount> assembled = assembler.assemble();
+    if (shard == 0 && assembled.isPresent() && lacksExpiredStragglers()) {
+      obstacles.addToAll(UnrecountableReason.INPUT_DELETED);
+      stragglersBefore = searchForStragglers();
+      return records(shard, spool);
+    }
+    return assembled
         .map(recount -> records(recount, assembler, spool))
         .filter(any -> !assembler.hasGap());
+  }
+
+  /** A partition that was idle reads as empty once its log has expired, whatever came later. */
+  private boolean lacksExpiredStragglers() {
+    if (!notice.hasStragglers() || obstacles.any().isPresent()) {
+      return false;
+    }
+    Stragglers found = known.stragglers(windowMs, selection.used(partitions));
+    return found.included() + notice.lateSchemas() < notice.offsets()
+        && searchForStragglers() > found.before();
   }
 
   private ShardRecount records(

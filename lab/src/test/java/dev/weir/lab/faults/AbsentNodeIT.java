@@ -1,5 +1,6 @@
 package dev.weir.lab.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
@@ -7,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +52,39 @@ class AbsentNodeIT {
       String bill = run(job, "bill", "--from", windowMs, "--to", windowMs + WINDOW_MS);
 
       assertThat(bill).contains("\"eu\",2");
+    }
+  }
+
+  @Test
+  void stragglersThatExpireBeforeTheirSearchOpenEveryWindowBackToTheLastEvent() throws Exception {
+    try (WatchedJob job = withClocks();
+        Admin admin = job.cluster.kafka().admin()) {
+      long windowMs = stragglerWithNoNode(job);
+      job.send();
+      var input = new TopicPartition(WatchedJob.INPUT, 0);
+      admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(2))).all().get();
+
+      // A coordinator has noted that the last window is short, and has died before it could look.
+      var notice = new StragglerNotice(windowMs + 4 * WINDOW_MS, 1);
+      try (var producer = job.cluster.kafka().producer(Map.of())) {
+        byte[] key = notice.key().getBytes(UTF_8);
+        producer
+            .send(
+                new ProducerRecord<>(
+                    TOPICS.inputEnds(), TopicNames.INPUT_LOSSES, key, notice.toBytes()))
+            .get();
+      }
+
+      job.startNode();
+
+      String path = "/api/queries/q/totals?from=%d&to=%d".formatted(windowMs, windowMs + WINDOW_MS);
+      await()
+          .atMost(WatchedJob.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(job.cluster.httpGet(job.node, path, ""))
+                      .contains("\"low\":1,\"high\":null"));
     }
   }
 
