@@ -7,6 +7,7 @@
 ## Bills
 
 - [`weir accept` failed once a source's topic was deleted (OPERATOR-10)](bills/accept-deleted-source.md)
+- [`weir accept --late-input` accepted losses that had yet to happen (OPS-7)](bills/accepted-by-a-fast-clock.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bills/bill-across-changes.md)
 - [A bill read all results of a job that began in the past (J-43)](bills/bill-read-the-whole-backlog.md)
 - [A breakdown had no row for a part that lost every event (TOLERANCE-2)](bills/breakdown-lacks-a-lost-part.md)
@@ -23,6 +24,7 @@
 - [A removed query's last windows in event time were never recounted (CHANGE-1)](bills/last-windows-of-a-query.md)
 - [A bill passed over later input that Kafka lost, or may have (LATE-9)](bills/later-input-in-doubt.md)
 - [`weir recount` said that a whole source had lost input (OPERATOR-11)](bills/light-source-recount.md)
+- [A few long records were most of the spend, and the bill exited 0](bills/long-records-pass-tolerance.md)
 - [A damaged or deleted doubt no longer stopped a bill (J-6)](bills/lost-findings.md)
 - [Totals and bills believed results whose SQL had been misread (STORED-1, STORED-2)](bills/misread-results.md)
 - [In event time, other windows' events dilute a bill's tolerance (TOLERANCE-4)](bills/neighbours-dilute-tolerance.md)
@@ -30,6 +32,7 @@
 - [One source's loss stopped every query's recount (J-60)](bills/one-lost-source.md)
 - [Other windows' events diluted a bill's tolerance (TOLERANCE-4)](bills/other-windows-dilute.md)
 - [Recounts that were owed were never made once recounts were turned off](bills/owed-recounts.md)
+- [Totals miscounted a query's own events, and so disagreed with `weir recount`](bills/own-events-miscounted.md)
 - [Running gateways took in recounts ever later (QUORUM-31)](bills/proofs-starved-recounts.md)
 - [`weir query` took an added source's remade topic for an empty one](bills/query-of-a-remade-added-source.md)
 - [`weir query` took a topic that was made again for an empty one](bills/query-of-a-remade-topic.md)
@@ -40,8 +43,10 @@
 - [Nodes that always shed finished no recounts (J-62)](bills/recounts-at-the-edge.md)
 - [Recounts and bills that never came (KNOWN-27)](bills/recounts-that-never-come.md)
 - [Turning recounts on gave open windows up as too large](bills/recounts-turned-on.md)
+- [Bills and totals had rows that no event had](bills/rows-that-no-event-had.md)
 - [A bad event that WHERE rules out refused a bill (TOLERANCE-1)](bills/ruled-out-event-refuses.md)
 - [No recount came while one broker's clock was far behind (INPUT-16)](bills/slow-clock-no-recount.md)
+- [A bill lacked stragglers that no result had shown (OPS-5, OPS-6)](bills/stragglers-that-no-result-shows.md)
 - [Events stamped inside a final window](bills/stragglers.md)
 - [A quiet tiered partition blocked a bill](bills/tiered-bill.md)
 - [Events whose row was unknown were left out of exact bills (TOLERANCE-6)](bills/unknown-row-passed-for-unselected.md)
@@ -105,6 +110,7 @@
 
 ## Export
 
+- [An export by step of a breakdown lost all that was over an hour old (CLIENT-2)](export/breakdown-step-stopped.md)
 - [A restarted export turned to another query, or refused its own](export/export-changes-query.md)
 - [An export left rows out or repeated them, if a power cut came with a damaged batch](export/export-damage-and-power-cut.md)
 - [A restarted export gave a damaged window as whole](export/export-damage-forgotten.md)
@@ -116,16 +122,25 @@
 - [An export gave a window as whole when retention had taken most of its rows](export/export-trimmed-window.md)
 - [Misread windows were still exact in hops, histories and exports (STORED-8)](export/misread-windows-served.md)
 - [The PostgreSQL recipe lacked a column](export/recipe-column.md)
+- [An export kept the rows of a history that a restore had undone (OPS-3, OPS-4)](export/rows-of-a-restored-job.md)
+- [A short step stayed exact once its single windows were deleted (K-5)](export/short-step-stayed-exact.md)
+- [An export by step kept a removed job's figures as exact (CLIENT-5)](export/steps-of-a-removed-job.md)
 
 ## Formats
 
 - [An Avro schema with a hyphen in its namespace could not be read](formats/avro-names.md)
+- [A backfill emptied the first of two repeated hours (K-16)](formats/backfill-in-the-repeated-hour.md)
 - [Some bad values each cost an exception (J-55)](formats/bad-values-threw.md)
 - [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](formats/bare-avro-beside-registry.md)
 - [A deeply nested Protobuf schema ended the node](formats/deep-schema.md)
+- [`each` summed Debezium's mark for an array that was not sent](formats/each-sums-an-unsent-array.md)
+- [`unique` compared ids that no producer had written (OTHERS-1, OTHERS-9)](formats/ids-that-were-not-written.md)
 - [A late schema was forgotten (J-9), and one that no node saw is junk (J-17, J-29)](formats/late-schema-forgotten.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](formats/late-schema-totals.md)
+- [One valid record stalled its reader for minutes](formats/long-record-stalls-reader.md)
+- [A window that was read by the wrong schema kept its lower bound (OPS-8)](formats/misread-window-kept-its-low.md)
 - [A bill hung for ever after the schema registry moved](formats/moved-registry.md)
+- [A late schema was never added once both copies of its note were lost (J-9)](formats/notes-of-schemas-lost-twice.md)
 - [`null_if: [-1]` missed `-1.0` (VALUES-3)](formats/null-if-by-value.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](formats/protobuf-editions.md)
 - [The key did not supply a plain Protobuf id whose path has an index](formats/protobuf-id-in-a-list.md)
@@ -136,28 +151,37 @@
 - [An id that was reused while the registry was silent left totals wrong for good (J-28)](formats/reused-id-in-an-outage.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](formats/reused-schema-id.md)
 - [A field's type was not checked against the job's own schema](formats/schema-type-unchecked.md)
+- [Results were unflagged while a silent registry may have reused an id (J-28)](formats/silent-registry-unflagged.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](formats/unknown-schema.md)
 - [Repeated hours, JSON in text, Debezium's marks and empty messages](formats/values-that-were-not-what-they-seemed.md)
+- [Values with two readings were called exact (K-15, K-9)](formats/values-with-two-readings.md)
 - [`weir verify` rejected an Avro event that nodes count (AVRO-1)](formats/verify-avro-block.md)
 - [`verify` failed right results over schemas that nodes could read (KNOWN-26)](formats/verify-schemas.md)
 
 ## Gateway
 
+- [Alerts went by a limit that their day never had, or never came (CLIENT-7, K-3, K-11)](gateway/alerts-by-the-wrong-limit.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](gateway/audit-leak.md)
 - [A backlog outran the rollups (ROLLUPS-2)](gateway/backlog-outran-rollups.md)
 - [With a blank pick, the dashboard's charts dropped null or empty text](gateway/blank-pick-in-charts.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](gateway/blind-judges.md)
+- [One lightly sampled window held every campaign (PLAIN-1)](gateway/budget-paced-on-hidden-amounts.md)
+- [A later page of a budget was `safe` though spent, or covered another range (CLIENT-10)](gateway/budget-pages.md)
+- [A budget's table lacked rows that a join of it had (OTHERS-2, OTHERS-3, OTHERS-5)](gateway/budget-rows-differ-from-a-join.md)
 - [Two wrong answers of budgets](gateway/budgets-at-midnight-and-behind-a-transaction.md)
 - [Totals ran across a field's move to another header (VALUES-11)](gateway/changed-header.md)
 - [Prometheus' total was clipped by a change of the job, with no sign (ROLLUPS-7)](gateway/clipped-gauges.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](gateway/commit-order.md)
+- [A page could not end with a long name, or with a value that begins with `page.` (OTHERS-8, OTHERS-11)](gateway/cursors-of-odd-names.md)
 - [The days before the first rollup were never saved (ROLLUPS-4)](gateway/days-before-the-first-rollup.md)
 - [A quarter whose sums were dropped was never saved (ROLLUPS-3, STRESS-3)](gateway/dropped-sums-never-saved.md)
 - [The dashboard gave empty text the figure of null (DASHBOARD-20)](gateway/empty-group-on-the-dashboard.md)
 - [One request for the end of time exhausted a gateway's heap (GATEWAY-19)](gateway/end-of-time.md)
+- [The example bot overspent, and hid its errors (K-46)](gateway/example-bot.md)
 - [One saved quarter let a whole backlog expire (RETENTION-2)](gateway/first-rollup-hid-a-backlog.md)
 - [One address's TLS handshakes could take all of a gateway's threads (J-52)](gateway/flood-of-handshakes.md)
 - [A forged token stopped the API (GATEWAY-1)](gateway/forged-token.md)
+- [Every request waited 5 s for a frozen peer, and one caller could keep others out (K-19)](gateway/frozen-peer-filled-the-room.md)
 - [A pending change of the job ended a gateway's thread (ROLLUPS-11)](gateway/gaps-of-a-pending-version.md)
 - [A gateway lost a result that was damaged on one replica](gateway/gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](gateway/gateway-heap.md)
@@ -167,7 +191,10 @@
 - [A misread row that no event joined took the bounds from right totals (STORED-6)](gateway/harmless-misread-row.md)
 - [A gateway ran out of memory after inexact windows (GATEWAY-44)](gateway/heap-after-inexact-windows.md)
 - [A gateway compared each held result with every other (J-42)](gateway/held-results-in-pairs.md)
+- [A restart made a budget safe on a limit that was cut long ago (CLIENT-6)](gateway/hidden-cut-safe-after-restart.md)
+- [`history?recounts=true` gave wrong exact values beside an uncertain cut (HISTORY-1)](gateway/history-at-an-uncertain-cut.md)
 - [In event time, totals overlooked invalid events beside a range](gateway/invalid-beside-a-window.md)
+- [A large budget never alerted, and nothing said so (CLIENT-3)](gateway/large-budget-never-alerted.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](gateway/large-group-id.md)
 - [A node whose last save failed let its results expire](gateway/last-save-failed-unheld.md)
 - [Late events from just before an upgrade hide later ones (LATE-11)](gateway/late-events-around-an-upgrade.md)
@@ -191,6 +218,8 @@
 - [A total that must read old rows omits a group that had only late events (GATEWAY-42)](gateway/ranking-omits-groups-without-rows.md)
 - [The dashboard showed a ratio of two amounts as money, a million times too small](gateway/ratio-shown-as-money.md)
 - [Rollups pointed into a recounts topic that was deleted (ROLLUPS-9)](gateway/recounts-topic-made-again.md)
+- [Regions refused other topic names, and a budget's CSV and gauges lacked `clipped`](gateway/regions-and-gauges-lesser.md)
+- [`regions=all` added ranges that end at different times (CLIENT-4)](gateway/regions-ranges-differ.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](gateway/replaced-query.md)
 - [Results expired unsaved, with no warning (J-59)](gateway/results-expired-unannounced.md)
 - [Results expired before they were rolled up (J-59)](gateway/results-expired-unsaved.md)
@@ -198,6 +227,7 @@
 - [A large rollup was never saved (J-59)](gateway/rollup-too-large-to-save.md)
 - [One exception ended the saving of rollups](gateway/saver-died.md)
 - [Signing out did nothing while the provider was down](gateway/sign-out-needed-the-provider.md)
+- [A dead source stayed fresh, and its budgets `safe` (CLIENT-9, OTHERS-4, K-2)](gateway/silence-by-offsets.md)
 - [Two forms of a total never said that they were stale (GATEWAY-17)](gateway/silent-staleness.md)
 - [An older snapshot hid a rollup](gateway/snapshot-hid-a-rollup.md)
 - [A breakdown's total was exact and short if another query's field was invalid (MEANING-3)](gateway/stand-in-with-other-events.md)
@@ -205,6 +235,7 @@
 - [A stream and a total beside a change of the job (P44, P47)](gateway/stream-past-a-replacement.md)
 - [The dashboard lacked two flags of totals, and emptied a long breakdown](gateway/summary-lacked-flags.md)
 - [After a suspension, old totals were not `stale`](gateway/suspended-machine.md)
+- [A limited token got other groups from an old version's metrics, and from a peer (CLIENT-1, CLIENT-8, K-20)](gateway/token-filter-by-position.md)
 - [A total ran across a change to another time field](gateway/total-across-time-fields.md)
 - [A total lost its past when a field's limits changed (ROLLUPS-8)](gateway/totals-across-a-change-of-sign.md)
 - [An upgrade lost the right totals of three kinds of query (STORED-5)](gateway/totals-lost-at-raise.md)
@@ -216,11 +247,15 @@
 ## Jobs
 
 - [`weir apply` refused the file that its job already had](jobs/apply-own-file.md)
+- [`weir apply` took a file that left out every event](jobs/apply-takes-misspelt-each.md)
 - [weir apply did not finish under faults with very short panes (APPLY-1)](jobs/apply-with-short-panes.md)
+- [A billing job over two sources could not be changed](jobs/billing-job-cannot-change.md)
 - [A row that 0.2.0 had dropped stayed dropped after the upgrade (STORED-7)](jobs/dropped-row-stays-dropped.md)
+- [Results of format 5 were believed though they could be wrong (K-13)](jobs/format-5-believed.md)
 - [A job with a very long CASE no longer ran after an upgrade](jobs/guards-outgrow-a-method.md)
 - [Rollups expired after a week in a topic that was made by hand (RETENTION-1)](jobs/hand-made-topics-expired.md)
 - [A tail that was lost during an upgrade from format 3 left no doubt (J-13)](jobs/loss-during-upgrade.md)
+- [Lowering a limit narrowed the bounds of earlier time](jobs/lower-limit-narrows-old-total.md)
 - [Far from Kafka, a version started late while the one before it was being finished](jobs/next-version-waited.md)
 - [Retention deleted a test's record (J-79)](jobs/record-from-1970.md)
 - [A stored file that is now refused went on giving wrong exact results (STORED-2)](jobs/refused-stored-file.md)
@@ -232,6 +267,7 @@
 - [A topic that became another program's was still changed and deleted (J-5)](jobs/topics-taken-later.md)
 - [A removed query's totals were not found](jobs/totals-of-a-removed-query.md)
 - [An upgraded node refused the file that its job already had](jobs/upgrade-with-own-file.md)
+- [A version that read records in another way vouched for earlier input](jobs/versions-that-read-otherwise.md)
 - [A job with a very long CASE again no longer ran after an upgrade](jobs/widening-outgrows-a-method.md)
 
 ## Kafka
@@ -267,12 +303,14 @@
 - [A partial from before a restore cost a window its bill (RESTORE-1)](kafka/partial-outlives-restore.md)
 - [No rescue plan reached any node while brokers were split](kafka/plans-stay-with-deposed-leader.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](kafka/producer-stays-with-deposed-leader.md)
+- [A merger published as exact before it had read the doubts (OPS-2)](kafka/published-before-reading-doubts.md)
 - [Three of seven brokers passed for a majority](kafka/quorum-of-five.md)
 - [With two brokers, the loss of either stopped every result](kafka/quorum-of-two.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](kafka/record-length.md)
 - [A recount was refused during a split (QUORUM-3)](kafka/recount-refused-in-a-split.md)
 - [REGEXP_REPLACE split a character after an empty match (VALUES-20)](kafka/replace-splits-emoji.md)
 - [A new column restores an older row if the newest record has expired (TABLES-26)](kafka/reread-restores-an-older-row.md)
+- [A brief delay fed itself, since slow requests were sent again](kafka/resent-because-slow.md)
 - [After a restore from before a change of job, every window came twice](kafka/restore-before-a-change.md)
 - [A node that was away during a restore ran on](kafka/restore-missed-while-away.md)
 - [After a restore from a backup, the time since the backup was an exact zero](kafka/restore-passes-for-quiet.md)
@@ -288,6 +326,28 @@
 - [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](kafka/trailing-under-quota.md)
 - [A node exited when its group's coordinator was cut off (QUORUM-30)](kafka/unconnected-coordinator.md)
 
+## Low-priority
+
+- [A query of low priority called a window exact though its input was lost](low-priority/exact-over-lost-input.md)
+- [An event that was invalid only at low priority had no dead letter](low-priority/no-dead-letter.md)
+- [One stuck source stopped every query of low priority](low-priority/one-source-stopped-all.md)
+- [Recounts that a query of low priority was owed could be forgotten](low-priority/owed-recounts-dropped.md)
+- [Some stragglers never corrected a query of low priority](low-priority/stragglers-never-corrected.md)
+- [A slow write of low priority hid live results, or lost its own window](low-priority/write-hid-live-results.md)
+
+## Moves
+
+- [`weir accept` ended a move's doubt before any node had started (MOVE-3)](moves/accept-before-start.md)
+- [Three refusals gave advice that could not be followed](moves/advice-that-could-not-be-followed.md)
+- [A frozen node published into the job that had replaced its own (OPS-1)](moves/frozen-node-through-restore.md)
+- [After a load was killed, a node began a new, empty job (MOVE-4)](moves/load-killed-early.md)
+- [A move onto a mirror lost the events that were in flight at the save (K-12)](moves/move-onto-mirror.md)
+- [A job could not be saved before its upgrade (MOVE-6)](moves/no-backup-before-upgrade.md)
+- [A loaded job lost the rows that only its history had (MOVE-2)](moves/restore-drops-kept-rows.md)
+- [A loaded job joined old events to today's rows (MOVE-1)](moves/restore-joins-later-rows.md)
+- [A copy could lack the stragglers of its last window, unflagged](moves/stragglers-in-last-window.md)
+- [An upgrade failed where nodes may not create topics (MOVE-5)](moves/upgrade-with-printed-topics.md)
+
 ## Publishing
 
 - [Another job's partials](publishing/another-jobs-partials.md)
@@ -295,6 +355,7 @@
 - [A changer that died held all results up (KNOWN-28)](publishing/dead-changer.md)
 - [`--exact` gave windows up](publishing/exact-gives-up.md)
 - [The gateway judged transactions by a weaker rule than Kafka's](publishing/gateway-transaction-rule.md)
+- [Two slow writes cost a result most of its rows (K-39)](publishing/halved-after-a-delay.md)
 - [Another program's lines passed for Weir's records (OPERATOR-20)](publishing/invoices-passed-for-claims.md)
 - [A large late result never crossed a slow link](publishing/large-batch-on-slow-link.md)
 - [A publisher that died just after a version's last commit hid the next version's results](publishing/last-receipt-left-open.md)
@@ -309,6 +370,7 @@
 - [A merger was ready though nothing was published (OPERATOR-12)](publishing/ready-without-results.md)
 - [Replay held every decision](publishing/replay-memory.md)
 - [Each closed connection made writers read the results again](publishing/results-read-again.md)
+- [Segments that are smaller than a batch left a window short](publishing/segments-smaller-than-a-batch.md)
 - [A shard stopped after a link had failed for three seconds](publishing/silent-admin-connection.md)
 - [Far from Kafka, a claim took up to 36 s and healthy mergers fenced each other (PUBLISH-22)](publishing/slow-claims.md)
 - [Under `--exact`, a run of gaps held results up for minutes (EXACT-1, J-36)](publishing/slow-rereads.md)
@@ -324,6 +386,7 @@
 ## Reading
 
 - [J-35: added partitions went unread during a split](reading/added-partitions-unread-in-a-split.md)
+- [A reader that could not save its partials was never rescued (HISTORY-2)](reading/cannot-save-is-never-rescued.md)
 - [One invalid event could hold a reader for good](reading/dead-letter-wait.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](reading/early-start.md)
 - [An invalid event with no key was counted, in the simulator](reading/empty-key-in-columns.md)
@@ -331,21 +394,27 @@
 - [Large escaped texts filled the heap (QUERY-9)](reading/escaped-text-memory.md)
 - [A quiet partition whose events had expired made windows unbillable](reading/expired-idle-partition.md)
 - [An export repeated a shard after partitions were added to its topic](reading/export-added-partitions.md)
+- [A merger kept the room that it had when it started](reading/first-mergers-room.md)
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](reading/flush-beside-a-hot-partition.md)
 - [Two nodes could disagree on when a partition is handed over](reading/handover-race.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](reading/heap-budget.md)
 - [Helpers that got faster were taken for dead (LENDING-1)](reading/helpers-taken-for-dead.md)
 - [An idle partition whose events had expired cost an outage its recounts (FAILOVER-5)](reading/idle-expired-partition.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](reading/idle-thread-stops-recounts.md)
+- [One large batch overflowed a reader's table](reading/large-batch-overflowed.md)
+- [A merger's memory followed a window's events](reading/memory-followed-events.md)
 - [Polars could not open a block with a null group (BLOCKS-1)](reading/null-index-in-blocks.md)
 - [A partition that was added during a split was overlooked](reading/overlooked-partition.md)
 - [A partition that was added before a new source began cost windows their recounts (TABLES-17)](reading/partition-before-new-source.md)
 - [A deposed leader sent a reader back to the start](reading/reader-sent-back.md)
 - [A release lacked the `./weir` that its manual runs](reading/release-lacks-launcher.md)
+- [A rescue missed the cutoff if partials were slow to save (HELP-1)](reading/rescue-saved-too-late.md)
 - [Overloaded readers lent each other the end of a window (P25)](reading/room-at-a-close.md)
 - [A lost tail that a reader had heard of but not read](reading/seen-tail.md)
+- [A slow Kafka was taken for other faults, and answered with more work](reading/slow-kafka-taken-for-other-faults.md)
 - [A URL hung a reader (QUERY-2, KNOWN-2)](reading/slow-patterns.md)
 - [Readers whose turns slowed near a close left input unread (LENDING-2, J-57)](reading/slow-turns-at-a-close.md)
+- [A flood of groups ended a merger with a small heap](reading/small-merger-exited.md)
 - [A source that was made again with fewer partitions ended every node (TABLES-2)](reading/smaller-source-ends-nodes.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](reading/stuck-threads.md)
 - [`weir tail` leaves out added shards (TAIL-1)](reading/tail-raised-shards.md)
@@ -384,8 +453,10 @@
 - [Three kinds of wrong result of 0.2.0 were still believed (STORED-1)](sql/stored-more-evidence.md)
 - [The fix of SQL's scopes kept some stored jobs from opening (STORED-4)](sql/stored-names-refused.md)
 - [A stored job with OVERLAPS over a subquery could not be read](sql/stored-overlaps-refused.md)
+- [A stored time pattern went on being misread, as exact (K-1)](sql/stored-pattern-stays-misread.md)
 - [`weir tail --where` missed decimals](sql/tail-where-decimal.md)
 - [TO_TIMESTAMP dropped parts, and ANTI JOIN was an inner join](sql/time-formats-and-join-words.md)
+- [`TO_TIMESTAMP` gave null for `MAR` and `pm` (K-9)](sql/times-in-another-case.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](sql/trim-and-escapes.md)
 - [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](sql/try-cast-refused.md)
 - [Two expressions that differed in the type of a `TRY_CAST` were taken for one](sql/try-casts-taken-for-one.md)
@@ -425,6 +496,7 @@
 - [A row with a null `ON` column took another row's events (TABLES-1)](tables/null-join-column.md)
 - [A pattern that ignored case never finished compiling](tables/pattern-never-compiled.md)
 - [A Protobuf table whose id was only in the key no longer joined (TABLES-27)](tables/protobuf-id-in-key.md)
+- [`weir query` joined rows by a slow producer's clock (K-17)](tables/query-by-a-slow-clock.md)
 - [`weir query` joined rows that the job had recorded as unknown](tables/query-forgets-unknown-rows.md)
 - [`weir query` took a stale row of one table if it also joined one of the job's](tables/query-one-time-for-all-tables.md)
 - [`weir query` joined today's rows to the past (J-11)](tables/query-present-rows.md)
@@ -480,9 +552,11 @@
 - [One damaged batch of the job topic or the cuts stopped every start (J-45)](time/damaged-job-or-cuts.md)
 - [By arrival, input that was deleted before it was cut was billed as nothing](time/deleted-while-uncut.md)
 - [`--start earliest` began at the third event](time/earliest-began-late.md)
+- [`--start earliest` put an old history in one window](time/earliest-with-an-old-history.md)
 - [Comparing tails never ended, so a power cut went unflagged](time/endless-comparing.md)
 - [Missed cuts hid events from a window in event time](time/events-before-an-uncertain-opening.md)
 - [In event time, an evicted slot left a short exact row](time/evicted-slot.md)
+- [Expired stragglers left earlier windows exact (K-14)](time/expired-stragglers.md)
 - [By arrival, far from the brokers, no window was ever cut again](time/far-cuts.md)
 - [A node went by its own clock if no broker stamped in 3 s](time/first-clock-reading.md)
 - [A bill and a total disagreed on a source's late event that adds 0 (J-14)](time/late-event-that-adds-nothing.md)

@@ -5,6 +5,13 @@
 
 | Id | Symptom | Test |
 |---|---|---|
+| OTHERS-6 | An outage of the identity provider ends every node | None yet |
+| OTHERS-10 | Alerts, exports and late marks ignore `results_codec` | None yet |
+| K-26 | A node that stops can leave a late mark's transaction open | None yet |
+| AUDIT-10 | [Results are late](kafka/slow-fetch.md) on a link that slows | None yet |
+| J-37, J-47 | A frozen broker holds composed windows, and some late windows were never traced | None yet |
+| J-40, J-41 | A large `HOP` is late, and so are windows when a reader joins | None yet |
+| QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s | None yet |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
@@ -37,3 +44,21 @@
 | MOVE-7 | [A move onto a mirror that stamps anew](moves/move-onto-mirror.md) counts what it copied late twice, once that time is accepted | `MovedJobIT` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
+
+These are open too, and have no such test. Most show only at full size, or as a duration, which no test may assert.
+
+| Id | Symptom |
+|---|---|
+| J-34, K-24, K-34 | [The large load is late](../runs/full-size-after-the-tail.md), and light skipping takes most spend off its target |
+| K-23 | [A thousand nodes collapse](../runs/a-thousand-nodes.md). Not run since [slow requests are kept](../decisions/slow-requests.md) |
+| K-25 | One node does all the work of `unique` and low priority |
+| K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
+| K-28 | Every start parses every version |
+| K-33 | [Bounds in overload are wider](../runs/benchmarks-of-0-3-0.md) than at `cf026fb1` |
+| K-36 | A broker's death made three windows of five late |
+| K-44 | `regions=all` is stale with very many groups |
+| K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md) |
+| K-21 | All roles share one principal |
+| K-3 | A limit that is changed while no gateway runs [is dated by its stamp](gateway/alerts-by-the-wrong-limit.md) |
+| KNOWN-5, J-25, J-31, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
+| DASHBOARD-1 | Budgets' figures on the dashboard mislead |

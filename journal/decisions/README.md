@@ -10,6 +10,7 @@
 - [Results as blocks of columns](blocks-of-columns.md)
 - [The example bot tests a silence with a few bids](bot-tests-a-silence.md)
 - [A breakdown adds up certain events by its own groups](breakdown-tables.md)
+- [A budget's table has a history, made by the code that joins use](budget-tables.md)
 - [Budgets are totals set against a table, in the gateway](budgets.md)
 - [Changing a running job, and upgrading it](changing-a-job.md)
 - [The clock ends reading](clock-ends-reading.md)
@@ -31,9 +32,11 @@
 - [How is metadata proved on a cluster of many brokers?](jury-of-brokers.md)
 - [A node's compiler thresholds, and a reader's collector](jvm-flags.md)
 - [A job can run and change with no right to create topics](kafka-that-another-team-runs.md)
+- [Queries of low priority go through their windows in lanes](lanes.md)
 - [Every offset after a range is counted, searched, or charged to it](late-counters.md)
 - [Fewer plans, and one object for a batch](lean-fetching.md)
 - [Learned bounds for skipped blocks](learned-bounds.md)
+- [Which unflagged limits stay?](limits-that-stay.md)
 - [Where a live reader's time goes, and why 0.55 is not reached](live-reader.md)
 - [What does it take to keep a large window whole when readers die?](losing-a-zone-at-peak.md)
 - [A query of low priority is put off, and never sampled](low-priority.md)
@@ -49,7 +52,6 @@
 - [One loop turns batches into columns, and one class judges records](one-loop-over-columns.md)
 - [Merging one partial for each reader](one-partial-per-reader.md)
 - [Why did two faults leave input unread, and can `--exact` mend as other nodes do?](one-way-to-mend.md)
-- [What became of the open bugs that had no test](open-bugs-without-a-test.md)
 - [When is a notice of stragglers done with?](owed-corrections.md)
 - [Paging through long answers](paging.md)
 - [Exact reading goes through blocks of columns into one table of rows](readers-table.md)
@@ -64,9 +66,12 @@
 - [Several topics in one job](several-sources.md)
 - [A source that falls silent](silent-sources.md)
 - [A simulator](simulator.md)
+- [When may a client give a request up?](slow-requests.md)
+- [A load writes the first chapter of each table's history](tables-in-a-move.md)
 - [A long window stays on time when its merger is cold, or dies](taking-over-a-long-window.md)
 - [Removing the tap](tap-removed.md)
 - [What should the slowest of forty readers cost a window?](the-slowest-reader.md)
+- [One judge of the tolerance, in items](tolerance.md)
 - [What may be trusted of Kafka?](trusting-kafka.md)
 - [A suite for twelve minutes: less CPU for each test, and admission by CPU](twelve-minute-suite.md)
 - [How a query counts each event once](unique.md)
@@ -76,6 +81,7 @@
 - [Time that nobody watched is in doubt](unwatched-time.md)
 - [An event is valid or not for each query](validity-by-query.md)
 - [What a close does while a broker is dead or slow](waiting-for-an-election.md)
+- [How can what every node fetches stay small?](what-every-node-fetches.md)
 - [When should a reader of many groups skip, and how?](when-to-skip.md)
 - [How does a bill know that its input is whole?](whole-input.md)
 - [When is a window closed?](window-clock.md)
@@ -87,6 +93,7 @@
 - [Meeting a burst in time](controller.md)
 - [One governor for a node](governor.md)
 - [A controller with four modes](load-shedder.md)
+- [What became of the open bugs that had no test](open-bugs-without-a-test.md)
 - [Rescue by sampling](rescue.md)
 - [Sharing a backlog within the window](sharing-a-backlog.md)
 - [Shedding before the fetch](skipping-ranges.md)

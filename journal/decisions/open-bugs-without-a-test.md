@@ -1,6 +1,6 @@
 # What became of the open bugs that had no test
 
-Status: current.
+Status: replaced by [the list of open bugs](../bugs/open.md), which keeps a broken promise until it is fixed or proved impossible.
 
 **The problem.** Each open bug must have a test that is expected to fail, and the README marked 24 that had none. Such a test fails the suite if it ever passes, so it cannot depend on timing.
 Many of them were no more than a duration, or one sighting on the main path that has since been replaced.

@@ -1,5 +1,7 @@
 # One judge of the tolerance, in items
 
+Status: current.
+
 **The problem.** Totals and bills each decided whether an answer lacked too many events, in their own words. `Tolerance` was only a division.
 Bills added a share for each cause, each over its own denominator, and a bill from results worked out the query's own events a second time.
 Three bugs came from what each took an event to be: [a long record](../bugs/bills/long-records-pass-tolerance.md), [copies, and another source's items](../bugs/bills/own-events-miscounted.md).

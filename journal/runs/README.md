@@ -5,6 +5,7 @@
 - [The runs on 904 machines](904-machines.md)
 - [A run of the suite on a host that stalled](a-suite-on-a-stalling-host.md)
 - [A thousand nodes](a-thousand-nodes.md)
+- [How soon is a job on time again after a slowdown?](after-a-slowdown.md)
 - [An audit of the promises](audit.md)
 - [The baseline](baseline.md)
 - [The benchmarks of 0.3.0](benchmarks-of-0-3-0.md)
