@@ -40,7 +40,7 @@ final class RowPacer {
       awaitSent.run();
       long nowMs = clock.getAsLong();
       double inTime = MOST_SHARE * (untilMs - nowMs) * rows / Math.max(1, nowMs - beganMs);
-      mostRows = (long) Math.min(GROWTH * mostRows, inTime);
+      mostRows = (long) Math.min((double) (GROWTH * mostRows), inTime);
       isCutShort = more > mostRows;
       beganMs = nowMs;
       rows = 0;
