@@ -34,7 +34,7 @@ class Campaign:
 seen: dict[str, Campaign] = {}
 
 
-def decide(name: str, row: dict[str, Any], to: int, may_try: bool) -> str:
+def decide(name: str, row: dict[str, Any], to: int, may_try: bool, delay_s: float) -> str:
     spent, rate = row["spent"]["estimate"] or 0, row["rate_per_second"] or 0
     # Whoever bid before may have taken any share, so at first one window may cost all that is spent.
     its = seen.setdefault(name, Campaign(to, spent, max(rate, spent / 10)))
@@ -48,7 +48,7 @@ def decide(name: str, row: dict[str, Any], to: int, may_try: bool) -> str:
     its.was_cut_off &= to == its.to
 
     def share_for(demand: float) -> float:
-        return 1 if row["left"] is None or not demand else max(0.01, min(1, float(row["left"]) / demand / SURGE / (its.window_s + DELAY_S)))
+        return 1 if row["left"] is None or not demand else max(0.01, min(1, float(row["left"]) / demand / SURGE / (its.window_s + delay_s)))
 
     share = share_for(its.demand)
     if not row["safe"]:  # A source may be silent only because all bots hold, so try a few bids each minute.
@@ -56,6 +56,19 @@ def decide(name: str, row: dict[str, Any], to: int, may_try: bool) -> str:
         share = 0.01 if has_plenty and row["reasons"] == ["stale", "silent_source"] and may_try else 0
     its.to, its.spent, its.share = to, spent, share
     return f"BID {share:.0%}" if share else "STOP" if "spent" in row["reasons"] else f"HOLD {row['reasons'][0]}"
+
+
+def get(gateway: str, path: str) -> Any:
+    """A gateway that is well sends something every second."""
+    return urllib.request.urlopen(urllib.request.Request(gateway.rstrip("/") + path, headers=headers), timeout=2)
+
+
+def lateness_s(gateway: str) -> float:
+    """In event time, spend shows only after the job's `lateness`."""
+    with get(gateway, "/api/job") as answer:
+        job = json.load(answer)
+    paced = [each["query"] for each in job["budgets"] if each["name"] == budget]
+    return float(sum(query["window"]["lateness_ms"] for query in job["queries"] if query["name"] in paced) / 1000)
 
 
 def explain(problem: Exception) -> str:
@@ -72,8 +85,9 @@ said: dict[str, str] = {}  # By gateway, its last problem.
 for gateway in itertools.cycle(gateways.split(",")):
     rows: dict[str, dict[str, Any]] = {}
     to, since, is_whole, tried = 0, 0.0, False, False
-    try:  # A gateway that is well sends something every second.
-        with urllib.request.urlopen(urllib.request.Request(gateway.rstrip("/") + path, headers=headers), timeout=2) as stream:
+    try:
+        delay_s = DELAY_S + lateness_s(gateway)
+        with get(gateway, path) as stream:
             said.pop(gateway, None)
             for line in stream:
                 event = json.loads(line[5:]) if line.startswith(b"data:") else {}
@@ -83,7 +97,7 @@ for gateway in itertools.cycle(gateways.split(",")):
                 may_try = to % 60_000 < 10_000 and time.monotonic() - since < 10  # However long a window is.
                 if is_whole and ("rows" in event or may_try != tried):
                     tried = may_try
-                    print("".join(f"{name} {decide(name, row, to, may_try)}\n" for name, row in rows.items()), end="", flush=True)
+                    print("".join(f"{name} {decide(name, row, to, may_try, delay_s)}\n" for name, row in rows.items()), end="", flush=True)
     except (OSError, ValueError, http.client.HTTPException) as problem:
         why = explain(problem)
         if isinstance(problem, urllib.error.HTTPError) and problem.code == 400:

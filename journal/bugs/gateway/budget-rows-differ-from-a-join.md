@@ -13,3 +13,6 @@ Found by an independent test: the outside cases `others/budget_rows_repeated`, `
 **Cost.** One more topic for each table that budgets follow. See the decision for the rest.
 
 **Tests.** `BudgetSettingsTest.aListedRow…`, `BudgetRestartTest.aRowOutlasts…` and `aRecordThatNamesNoGroup…`, and `BudgetTotalsTest.aRowHasTheSpendOfItsOtherSpelling…`.
+
+**Still open (BUDGET-9).** An independent test of this fix spelt a name partly composed in its events. A join normalizes the event's name, and finds the row. A budget looks only for the row's two normal forms, so it was `safe` with exactly 0 at 700 of 500.
+The spellings of a name cannot be listed, so the fix is to normalize each group that is not ASCII as totals are read. `BudgetTotalsTest.aRowHasTheSpendOfASpellingThatIsPartlyComposed` is expected to fail.

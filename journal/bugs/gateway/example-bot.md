@@ -27,3 +27,6 @@ On real processes, one trial with the new bot spent 100.3% at most, and passed e
 A `maybe` is defined by `pace`, so those alerts are true. The manual now says so.
 
 **Tests.** `PacingBotTest.aWindowWithFewWins…`, `itStartsWithASmallShare…`, `itsReserveGrows…`, `theTimeThatItHeld…`, `itsTrialOfASilenceEnds…` and `itEndsWithTheGatewaysMessage…`.
+
+**In event time.** An independent test of these fixes gave the job `lateness: 90s`. At steady demand the bot spent 138,319 of 125,000, and still said `BID 100%`, since it took a result's delay to be 5 s.
+It now reads the budget's `lateness` from `/api/job` at each connection, and keeps enough for that time too (`PacingBotTest.inEventTime…`).

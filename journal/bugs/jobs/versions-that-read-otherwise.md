@@ -32,3 +32,13 @@ A counter is also stricter if the limits of a field that it reads were narrowed.
 is charged to them, since a count does not say why an event was invalid. Counts that 0.3.0 stored have no invalid events. Nothing changes for a reader.
 
 **Tests.** `ReadingChangeTest`, `LateEventsAfterChangesIT.aBillFindsItIfItIsWrittenAsALaterVersionExpects`, and `LateEventAccountTest.aVersionThatWouldNotNoticeTheOldRecordsVouchesForNone` and `aRecordThatOnlyALowerLimitRefusesMayBeLate`.
+
+## Found by a test of this fix
+
+| Seen | Cause | Fix |
+|---|---|---|
+| After `each: line` was removed, five late records of 1,000 lines left a total exactly 70,000 of 105,000 | The change counted as stricter, so the later version's invalid records were charged. To it each was one event | A version that had items and is now split otherwise reads differently |
+| After `key: g\|r` became `r\|g`, late events with the old key left a total and a bill exactly 7,000 of 14,000 | The rule did not look at keys, though they override the value | Two keys in different layouts read differently. Adding or removing a key does not, since that is ordinary tuning of the same records |
+| `weir apply` could not drop a join whose table could not be read | It now always tries the running job too, for the comparison | If that trial fails, it says so and compares nothing |
+
+The tests are in `ReadingChangeTest`, and `FollowedTableIT.aRegistryThatIsDown…`.

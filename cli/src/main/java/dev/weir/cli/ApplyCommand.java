@@ -140,11 +140,8 @@ final class ApplyCommand implements Callable<Integer> {
       return;
     }
     JobTrial trial = new JobTrial(next, sample);
-
     List<String> worse =
-        running.topics().contains(topic)
-            ? trial.queriesWorseThanIn(new JobTrial(running, sample))
-            : List.of();
+        running.topics().contains(topic) ? worseThan(running, trial, sample) : List.of();
     if (!trial.faults().isEmpty() || !worse.isEmpty()) {
       System.err.println(trial.report());
       trial.faults().forEach(System.err::println);
@@ -153,6 +150,16 @@ final class ApplyCommand implements Callable<Integer> {
       throw new SetupException(
           "Nothing was changed, since %s would leave out events that the running job uses. Mend the file, or add --force."
               .formatted(String.join(" and ", worse)));
+    }
+  }
+
+  /** A change may be what drops a table that cannot be read, so that must not stop it. */
+  private static List<String> worseThan(Job running, JobTrial trial, TopicSample sample) {
+    try {
+      return trial.queriesWorseThanIn(new JobTrial(running, sample));
+    } catch (SetupException | KafkaException e) {
+      System.err.println("The job was not compared with the one that runs: " + e.getMessage());
+      return List.of();
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -190,6 +191,17 @@ class BudgetTotalsTest {
     job.put(composed, 500);
     job.spend(1, 2, composed, 1);
     assertThat(firstOf(daily()).spending().spent().low()).isEqualTo(101);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BUDGET-9, a budget lacks the spend of a name that is partly composed",
+      withExceptions = AssertionError.class)
+  void aRowHasTheSpendOfASpellingThatIsPartlyComposed() {
+    job.put("\u00e9t\u00e9", 500);
+    job.spend(0, 1, "\u00e9te\u0301", 700);
+
+    assertThat(firstOf(daily()).spending().spent().low()).isEqualTo(700);
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.weir.core.job.Each;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.SourceJobs;
 import dev.weir.core.job.Sources;
 import dev.weir.query.binary.SchemaComparison;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ public enum ReadingChange {
         .filter(source -> Sources.has(sources, source))
         .mapToObj(
             source ->
-                source < read.sources().count()
+                source < read.sources().count() && !misreadsKeys(written, read, source)
                     ? of(written.encodings().get(source), read.encodings().get(source))
                     : DIFFERENT)
         .max(Comparator.naturalOrder())
@@ -49,6 +50,25 @@ public enum ReadingChange {
                     !splitAlike(written.encodings().get(source), read.encodings().get(source)));
   }
 
+  /**
+   * A key overrides the value, so an old one in another layout gives an event the wrong fields. A
+   * version with no key reads the value, and one that is the first to name a key describes the keys
+   * that the topic has.
+   */
+  private static boolean misreadsKeys(Job written, Job read, int source) {
+    Job before = SourceJobs.of(written, source);
+    Job after = SourceJobs.of(read, source);
+    return before.keySeparator().isPresent()
+        && after.keySeparator().isPresent()
+        && !layoutOfKey(before).equals(layoutOfKey(after));
+  }
+
+  private static List<Object> layoutOfKey(Job job) {
+    return List.of(
+        job.keySeparator(),
+        job.keyFields().stream().map(field -> job.fields().get(field).path()).toList());
+  }
+
   private static boolean splitAlike(Encoding written, Encoding read) {
     return written.each().map(Each::path).equals(read.each().map(Each::path));
   }
@@ -56,10 +76,12 @@ public enum ReadingChange {
   static ReadingChange of(Encoding written, Encoding read) {
     if (written.kind() != read.kind()
         || !listsOf(written).equals(listsOf(read))
-        || !SchemaComparison.readsAlike(written, read)) {
+        || !SchemaComparison.readsAlike(written, read)
+        // Many items would be one invalid record, which does not show how many they were.
+        || (written.each().isPresent() && !splitAlike(written, read))) {
       return DIFFERENT;
     }
-    // A line is no array, and one object is not several lines.
+    // One object is no array.
     boolean takesAll = splitAlike(written, read) && mostItems(written) <= mostItems(read);
     return takesAll ? ALIKE : STRICTER;
   }

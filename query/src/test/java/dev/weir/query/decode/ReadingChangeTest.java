@@ -44,7 +44,8 @@ class ReadingChangeTest {
           """
           line     | 5            | line     | 9                         | ALIKE
           line     | 9            | line     | 5                         | STRICTER
-          line     | 9            | json     |                           | STRICTER
+          line     | 9            | json     |                           | DIFFERENT
+          line     | 9            | item     | 9                         | DIFFERENT
           json     |              | item     | 9                         | STRICTER
           json     |              | a[]      | 9                         | DIFFERENT
           a[]      | 9            | b[]      | 9                         | DIFFERENT
@@ -64,6 +65,32 @@ class ReadingChangeTest {
 
     assertThat(ReadingChange.of(written, written.queries().get(0), of(now, nowDetail)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "g|r, g|r, ALIKE",
+    "g|r, r|g, DIFFERENT",
+    "g, r, DIFFERENT",
+    "g|r, g:r, DIFFERENT",
+    "g|r, , ALIKE",
+    ", g|r, ALIKE"
+  })
+  void aKeyInAnotherLayoutIsReadDifferently(String was, String now, ReadingChange expected) {
+    Job written = keyed(was);
+
+    assertThat(ReadingChange.of(written, written.queries().get(0), keyed(now))).isEqualTo(expected);
+  }
+
+  private static Job keyed(String key) {
+    return JobFile.parse(
+        """
+        topic: t
+        %s
+        fields: {g: {type: text}, r: {type: text}}
+        queries: {q: {sql: "SELECT g, r, COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND), g, r"}}
+        """
+            .formatted(key == null ? "" : "key: '%s'".formatted(key)));
   }
 
   @ParameterizedTest
