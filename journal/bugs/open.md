@@ -12,6 +12,7 @@
 | J-37, J-47 | A frozen broker holds composed windows, and some late windows were never traced | None yet |
 | J-40, J-41 | A large `HOP` is late, and so are windows when a reader joins | None yet |
 | QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s | None yet |
+| BUDGET-9 | A budget [lacks the spend of a partly composed name](gateway/budget-rows-differ-from-a-join.md) | `BudgetTotalsTest` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |

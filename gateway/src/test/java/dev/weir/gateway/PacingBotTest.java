@@ -58,14 +58,17 @@ class PacingBotTest {
   }
 
   @Test
-  void inEventTimeItKeepsEnoughForTheSpendThatLatenessHides() {
+  void inEventTimeItKeepsEnoughForTheSpendThatLatenessHides() throws IOException {
     job.served.close();
-    job = new Budgeted(START, file -> Log.inEventTime(file).replaceFirst("lateness: \\w+", "lateness: 90s"));
+    job =
+        new Budgeted(
+            START, file -> Log.inEventTime(file).replaceFirst("lateness: \\w+", "lateness: 90s"));
     job.put("c1", 1000);
     job.spend(0, 1, "c1", 400);
     start(job.served.gateway.url(), "daily");
 
-    awaitLine("c1 BID 3%"); // 600 is left, and a fivefold surge would spend 21,000 in 105 s.
+    // 600 is left, and a fivefold surge would spend 21,000 in 105 s.
+    assertThat(says.readLine()).isEqualTo("c1 BID 3%");
   }
 
   @Test
