@@ -12,6 +12,6 @@ Found by an independent test, the outside cases `bill_lacks_last_stragglers` and
 
 **Cost.** Each bill reads one window's decisions, and asks for two offsets in each partition. If it cannot, it warns and goes on, since a bill must outlive its input.
 
-**Left.** Stragglers that come between a save and a load onto the same topic are in no window. The copy would have to carry its closing offsets.
+**After a save.** A copy carries its closing offsets, and a load onto the same topic searches from them. It cannot read those windows again, so it warns and keeps them open.
 
-**Test.** `AbsentNodeIT.aBillHasTheStragglers…`
+**Tests.** `AbsentNodeIT.aBillHasTheStragglers…` and `aLoadOntoTheSameTopic…`

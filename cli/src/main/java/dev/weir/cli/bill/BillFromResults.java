@@ -115,7 +115,8 @@ public record BillFromResults(
     long toMs = believed.covered().get(believed.covered().size() - 1).toMs();
     long closedMs = toMs + store.versions().scheduleAt(query, toMs - 1).latenessMs();
     long paneEndMs = history.windowBefore(closedMs) + history.jobAt(closedMs - 1).windowLengthMs();
-    List<StragglerNotice> unseen = UnseenStragglers.before(kafka, history, paneEndMs);
+    var closings = UnseenStragglers.closings(kafka, history, paneEndMs);
+    List<StragglerNotice> unseen = UnseenStragglers.after(kafka, history, closings, paneEndMs);
     unseen.forEach(store::add);
     return unseen.isEmpty() ? believed : OldData.readFor(sums);
   }

@@ -27,6 +27,8 @@ import org.apache.kafka.common.TopicPartition;
  * @param notes the records of schemas, of windows that lack stragglers, of written alerts, and of
  *     the cuts at that time
  * @param landmarks those of these cuts. A copy from 0.3.0 has none
+ * @param closings where the last window ended in the topics that brokers stamp. A copy from 0.3.0
+ *     has none
  * @param tables by each followed table's id, its rows and offsets at that time, if they are known.
  *     A copy from 0.3.0 has none
  */
@@ -37,10 +39,12 @@ public record SavedJob(
     List<Acceptance> accepted,
     List<Note> notes,
     List<Landmark> landmarks,
+    List<Closing> closings,
     Map<String, List<byte[]>> tables) {
 
   public SavedJob {
     landmarks = Objects.requireNonNullElse(landmarks, List.of());
+    closings = Objects.requireNonNullElse(closings, List.of());
     tables = Objects.requireNonNullElse(tables, Map.of());
   }
 
@@ -51,6 +55,9 @@ public record SavedJob(
    * @param hashes one for each record. There are none if the partition had no record yet
    */
   public record Landmark(String topic, int partition, long firstMs, List<Long> hashes) {}
+
+  /** The offset at which a result closed one partition of the input. */
+  public record Closing(String topic, String topicId, int partition, long offset) {}
 
   /**
    * A record of one of the job's topics.
@@ -104,7 +111,7 @@ public record SavedJob(
     List<Acceptance> accepted =
         history.unverified().accepted().stream().map(each -> each.until(untilMs)).toList();
     return new SavedJob(
-        topics.namespace(), untilMs, history.versions(), accepted, notes, List.of(), Map.of());
+        topics.namespace(), untilMs, history.versions(), accepted, notes, List.of(), List.of(), Map.of());
   }
 
   /** All that gateways need to know that an alert is written, in a kind that consumers ignore. */

@@ -49,7 +49,8 @@ public final class JobDeparture {
         }
       }
     }
-    notes.addAll(unseenStragglers(kafka, history, saved));
+    var closings = UnseenStragglers.closings(kafka, history, untilMs);
+    notes.addAll(unseenStragglers(kafka, history, saved, closings));
     Map<String, List<byte[]>> tables = new TreeMap<>();
     for (FollowedTable table : tablesOf(saved)) {
       TableAtMove.save(kafka, table, saved.untilMs())
@@ -62,6 +63,7 @@ public final class JobDeparture {
         saved.accepted(),
         notes,
         landmarks,
+        closings,
         tables);
   }
 
@@ -84,13 +86,13 @@ public final class JobDeparture {
   }
 
   /** Only the next window would show that the last one lacks stragglers, and the copy has none. */
-  private static List<SavedJob.Note> unseenStragglers(
-      KafkaSettings kafka, JobHistory history, SavedJob saved) {
+  static List<SavedJob.Note> unseenStragglers(
+      KafkaSettings kafka, JobHistory history, SavedJob saved, List<SavedJob.Closing> closings) {
     String topic = new TopicNames(saved.namespace()).inputEnds();
     Map<Long, StragglerNotice> known = new TreeMap<>();
     noticesIn(saved).forEach(notice -> known.put(notice.boundaryMs(), notice));
     List<SavedJob.Note> notes = new ArrayList<>();
-    for (StragglerNotice found : UnseenStragglers.before(kafka, history, saved.untilMs())) {
+    for (StragglerNotice found : UnseenStragglers.after(kafka, history, closings, saved.untilMs())) {
       StragglerNotice before =
           known.getOrDefault(found.boundaryMs(), new StragglerNotice(found.boundaryMs(), 0));
       StragglerNotice notice = before.found(found.offsets());

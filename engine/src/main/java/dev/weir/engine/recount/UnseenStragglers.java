@@ -1,5 +1,8 @@
 package dev.weir.engine.recount;
 
+import java.util.stream.Stream;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.engine.job.SavedJob.Closing;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.StragglerNotice;
@@ -29,13 +32,19 @@ public final class UnseenStragglers {
 
   /**
    * A notice for each window that ends by a boundary, and lacks records which came after the last
-   * one's result. There are none if the input cannot be searched, as when its topic is gone.
+   * one's result. There are none if the input cannot be searched, or its topics are others now.
+   *
+   * @param closings as {@link #closings} gave them for that boundary
    */
-  public static List<StragglerNotice> before(
-      KafkaSettings kafka, JobHistory history, long boundaryMs) {
+  public static List<StragglerNotice> after(
+      KafkaSettings kafka, JobHistory history, List<Closing> closings, long boundaryMs) {
     List<StragglerNotice> notices = new ArrayList<>();
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      Map<TopicPartition, Long> closedAt = closingOffsets(kafka, admin, history, boundaryMs);
+      Map<String, String> ids = idsOf(admin, closings.stream().map(Closing::topic));
+      Map<TopicPartition, Long> closedAt = new HashMap<>();
+      closings.stream()
+          .filter(its -> its.topicId().equals(ids.get(its.topic())))
+          .forEach(its -> closedAt.put(new TopicPartition(its.topic(), its.partition()), its.offset()));
       // They pass through each window in which their partition was idle.
       for (long ms = boundaryMs;
           ms > history.versions().get(0).firstWindowMs();
@@ -46,11 +55,37 @@ public final class UnseenStragglers {
         }
         notices.add(new StragglerNotice(ms, found));
       }
-    } catch (KafkaException | SetupException e) {
-      LOG.warn(
-          "The input cannot be searched for events that the last window lacks: {}", e.getMessage());
+    } catch (KafkaException e) {
+      warn(e);
     }
     return notices;
+  }
+
+  /** Where the result before a boundary closed each partition that brokers stamp, if that is known. */
+  public static List<Closing> closings(KafkaSettings kafka, JobHistory history, long boundaryMs) {
+    try (Admin admin = ProvenAdmin.of(kafka)) {
+      Map<TopicPartition, Long> offsets = closingOffsets(kafka, admin, history, boundaryMs);
+      Map<String, String> ids = idsOf(admin, offsets.keySet().stream().map(TopicPartition::topic));
+      List<Closing> closings = new ArrayList<>();
+      offsets.forEach((at, offset) -> closings.add(new Closing(at.topic(), ids.get(at.topic()), at.partition(), offset)));
+      return closings;
+    } catch (KafkaException | SetupException e) {
+      warn(e);
+      return List.of();
+    }
+  }
+
+  private static Map<String, String> idsOf(Admin admin, Stream<String> topics) {
+    Map<String, String> ids = new HashMap<>();
+    KafkaFutures.await(admin.describeTopics(topics.distinct().toList()).allTopicNames())
+        .forEach((name, topic) -> ids.put(name, topic.topicId().toString()));
+    return ids;
+  }
+
+  /** A bill and a copy must outlive the input. */
+  private static void warn(RuntimeException cause) {
+    LOG.warn(
+        "The input cannot be searched for events that the last window lacks: {}", cause.getMessage());
   }
 
   /** How many records lie between some offsets and the first record of a time. */
@@ -73,7 +108,7 @@ public final class UnseenStragglers {
     return found.get();
   }
 
-  /** Where the result closed each partition that brokers stamp. A cut has no stragglers. */
+  /** A cut has no stragglers. */
   private static Map<TopicPartition, Long> closingOffsets(
       KafkaSettings kafka, Admin admin, JobHistory history, long boundaryMs) {
     long windowMs = history.windowBefore(boundaryMs);

@@ -33,6 +33,7 @@ class TotalsFolderTest {
           List.of(),
           List.of(),
           List.of(new SavedJob.Landmark("input", 0, 5, List.of(-1L))),
+          List.of(new SavedJob.Closing("input", "id", 0, 9)),
           Map.of());
 
   @TempDir private Path path;

@@ -1,5 +1,6 @@
 package dev.weir.lab.faults;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -52,6 +53,21 @@ class AbsentNodeIT {
       String bill = run(job, "bill", "--from", windowMs, "--to", windowMs + WINDOW_MS);
 
       assertThat(bill).contains("\"eu\",2");
+    }
+  }
+
+  @Test
+  void aLoadOntoTheSameTopicFindsThoseThatCameSinceTheSave() throws Exception {
+    try (WatchedJob job = withClocks()) {
+      long windowMs = eventAndStop(job);
+      run(job, "totals", "save", "--to", folder.resolve("copy"));
+      sendStraggler(job, windowMs);
+      await().atMost(WatchedJob.PATIENCE).untilAsserted(() -> run(job, "remove", "--yes"));
+
+      assertThat(run(job, "totals", "load", "--from", folder.resolve("copy"))).contains("Since the save");
+
+      assertThatThrownBy(() -> run(job, "bill", "--from", windowMs, "--to", windowMs + WINDOW_MS))
+          .hasMessageContaining("another cluster");
     }
   }
 
@@ -159,11 +175,14 @@ class AbsentNodeIT {
     return new WatchedJob(folder, JOB, 1, true).withLog(true);
   }
 
-  /**
-   * Gives the window of an event, which is some before the last result's. A straggler with an older
-   * stamp follows that event in the log, and so is in the same window.
-   */
   private static long stragglerWithNoNode(WatchedJob job) {
+    long windowMs = eventAndStop(job);
+    sendStraggler(job, windowMs);
+    return windowMs;
+  }
+
+  /** Gives the window of the event, which is some before the last result's. */
+  private static long eventAndStop(WatchedJob job) {
     job.startNode();
     awaitResultOf(job, history(job).first().firstWindowMs());
     long windowMs = job.send();
@@ -171,13 +190,17 @@ class AbsentNodeIT {
       awaitResultOf(job, windowMs + later * WINDOW_MS);
     }
     job.node.stop();
+    return windowMs;
+  }
+
+  /** It has an older stamp than the last event, and so is in that one's window. */
+  private static void sendStraggler(WatchedJob job, long windowMs) {
     long stoppedMs = System.currentTimeMillis();
     job.broker.clock().shift(-300);
     await().atMost(WatchedJob.PATIENCE).until(() -> job.broker.readClockMs() < windowMs);
     assertThat(job.send()).isLessThan(windowMs);
     job.broker.clock().shift(0);
     await().atMost(WatchedJob.PATIENCE).until(() -> job.broker.readClockMs() > stoppedMs);
-    return windowMs;
   }
 
   private static void awaitResultOf(WatchedJob job, long windowMs) {
