@@ -111,7 +111,14 @@ public record SavedJob(
     List<Acceptance> accepted =
         history.unverified().accepted().stream().map(each -> each.until(untilMs)).toList();
     return new SavedJob(
-        topics.namespace(), untilMs, history.versions(), accepted, notes, List.of(), List.of(), Map.of());
+        topics.namespace(),
+        untilMs,
+        history.versions(),
+        accepted,
+        notes,
+        List.of(),
+        List.of(),
+        Map.of());
   }
 
   /** All that gateways need to know that an alert is written, in a kind that consumers ignore. */

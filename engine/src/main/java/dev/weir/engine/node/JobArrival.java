@@ -122,7 +122,8 @@ public final class JobArrival {
             .map(this::readTable)
             .toList();
     List<SavedJob.Note> cuts = firstCuts(history, inputs);
-    List<SavedJob.Note> stragglers = JobDeparture.unseenStragglers(kafka, old, saved, saved.closings());
+    List<SavedJob.Note> stragglers =
+        JobDeparture.unseenStragglers(kafka, old, saved, saved.closings());
     if (!stragglers.isEmpty()) {
       warnings.add(
           "Since the save, a broker has stamped events into the copy's last %d windows. Totals over those stay open."
@@ -154,7 +155,10 @@ public final class JobArrival {
       tables.forEach(table -> table.write(kafka, marked.timestamp(), aheadMs));
       writeRollups.accept(history.first().id());
       // Readers of these do not wait for a commit, and they are true without one.
-      Stream.of(notesIn(topics.inputEnds(), true), stragglers.stream().map(SavedJob.Note::toRecord), earlierTimeAsLost(history))
+      Stream.of(
+              notesIn(topics.inputEnds(), true),
+              stragglers.stream().map(SavedJob.Note::toRecord),
+              earlierTimeAsLost(history))
           .flatMap(records -> records)
           .map(producer::send)
           .toList()

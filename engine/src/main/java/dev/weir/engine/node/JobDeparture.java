@@ -92,7 +92,8 @@ public final class JobDeparture {
     Map<Long, StragglerNotice> known = new TreeMap<>();
     noticesIn(saved).forEach(notice -> known.put(notice.boundaryMs(), notice));
     List<SavedJob.Note> notes = new ArrayList<>();
-    for (StragglerNotice found : UnseenStragglers.after(kafka, history, closings, saved.untilMs())) {
+    for (StragglerNotice found :
+        UnseenStragglers.after(kafka, history, closings, saved.untilMs())) {
       StragglerNotice before =
           known.getOrDefault(found.boundaryMs(), new StragglerNotice(found.boundaryMs(), 0));
       StragglerNotice notice = before.found(found.offsets());

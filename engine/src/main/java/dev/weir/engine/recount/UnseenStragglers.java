@@ -1,12 +1,11 @@
 package dev.weir.engine.recount;
 
-import java.util.stream.Stream;
-import dev.weir.kafka.KafkaFutures;
-import dev.weir.engine.job.SavedJob.Closing;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.job.SavedJob.Closing;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.follow.RecordSink;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -44,7 +44,8 @@ public final class UnseenStragglers {
       Map<TopicPartition, Long> closedAt = new HashMap<>();
       closings.stream()
           .filter(its -> its.topicId().equals(ids.get(its.topic())))
-          .forEach(its -> closedAt.put(new TopicPartition(its.topic(), its.partition()), its.offset()));
+          .forEach(
+              its -> closedAt.put(new TopicPartition(its.topic(), its.partition()), its.offset()));
       // They pass through each window in which their partition was idle.
       for (long ms = boundaryMs;
           ms > history.versions().get(0).firstWindowMs();
@@ -61,13 +62,17 @@ public final class UnseenStragglers {
     return notices;
   }
 
-  /** Where the result before a boundary closed each partition that brokers stamp, if that is known. */
+  /**
+   * Where the result before a boundary closed each partition that brokers stamp, if that is known.
+   */
   public static List<Closing> closings(KafkaSettings kafka, JobHistory history, long boundaryMs) {
     try (Admin admin = ProvenAdmin.of(kafka)) {
       Map<TopicPartition, Long> offsets = closingOffsets(kafka, admin, history, boundaryMs);
       Map<String, String> ids = idsOf(admin, offsets.keySet().stream().map(TopicPartition::topic));
       List<Closing> closings = new ArrayList<>();
-      offsets.forEach((at, offset) -> closings.add(new Closing(at.topic(), ids.get(at.topic()), at.partition(), offset)));
+      offsets.forEach(
+          (at, offset) ->
+              closings.add(new Closing(at.topic(), ids.get(at.topic()), at.partition(), offset)));
       return closings;
     } catch (KafkaException | SetupException e) {
       warn(e);
@@ -85,7 +90,8 @@ public final class UnseenStragglers {
   /** A bill and a copy must outlive the input. */
   private static void warn(RuntimeException cause) {
     LOG.warn(
-        "The input cannot be searched for events that the last window lacks: {}", cause.getMessage());
+        "The input cannot be searched for events that the last window lacks: {}",
+        cause.getMessage());
   }
 
   /** How many records lie between some offsets and the first record of a time. */

@@ -1,8 +1,8 @@
 package dev.weir.lab.faults;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
@@ -64,7 +64,8 @@ class AbsentNodeIT {
       sendStraggler(job, windowMs);
       await().atMost(WatchedJob.PATIENCE).untilAsserted(() -> run(job, "remove", "--yes"));
 
-      assertThat(run(job, "totals", "load", "--from", folder.resolve("copy"))).contains("Since the save");
+      assertThat(run(job, "totals", "load", "--from", folder.resolve("copy")))
+          .contains("Since the save");
 
       assertThatThrownBy(() -> run(job, "bill", "--from", windowMs, "--to", windowMs + WINDOW_MS))
           .hasMessageContaining("another cluster");
