@@ -195,6 +195,24 @@ class ChangedJobTest {
   }
 
   @Test
+  void andFromTheLatestWindowItsGaugesAndAStream() throws Exception {
+    served.add(window(0, 5).commit());
+    store.disbelieve(unverifiedBut());
+    String high = "/rows/0/measures/spend/high";
+
+    assertThat(served.get(PACING + "latest").json().at(high).isNull()).isTrue();
+    assertThat(served.get(PACING + "metrics").text().lines())
+        .filteredOn(line -> line.startsWith("weir_window_high{"))
+        .isNotEmpty()
+        .noneMatch(line -> line.matches(".* [0-9.]+"));
+    try (Served.Stream stream = served.subscribe("")) {
+      assertThat(stream.next().data().at(high).isNull()).isTrue();
+      served.add(window(1, 7).commit());
+      assertThat(stream.next().data().at(high).isNull()).isTrue();
+    }
+  }
+
+  @Test
   void totalsRunAcrossWindowsOfTwoLengths() throws Exception {
     served.add(window(0, 5).commit());
     log.change(store, 1, file -> file.replace("'10' SECOND", "'5' SECOND"));

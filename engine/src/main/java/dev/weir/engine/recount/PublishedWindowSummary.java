@@ -79,7 +79,7 @@ public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
   }
 
   /** Stragglers may be in a source that only other queries read. Only a recount announces them. */
-  Need need(boolean hasEstimatedRows) {
+  public Need need(boolean hasEstimatedRows) {
     if (!isCounted() || missing() > 0 || window.stragglersBefore() > 0) {
       return Need.OPEN;
     }

@@ -114,8 +114,7 @@ public final class ExactSums {
     NavigableSet<Long> lacking = history.facts().shortIn(own.fromMs, own.toMs);
     for (QuarterSummary quarter : history.periods().summaries(own.fromMs, own.toMs)) {
       long endMs = quarter.lastMs() + slideMs;
-      int exact = quarter.counts().exact() + quarter.counts().recounted();
-      if (exact * slideMs == endMs - quarter.firstMs()
+      if (quarter.isExactThroughout(slideMs)
           && lacking.subSet(quarter.firstMs(), endMs).isEmpty()) {
         cover(Math.max(own.fromMs, quarter.firstMs()), Math.min(own.toMs, endMs));
         continue;

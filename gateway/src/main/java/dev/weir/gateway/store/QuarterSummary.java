@@ -103,6 +103,11 @@ record QuarterSummary(
     return counts.all() * slideMs == lastMs + slideMs - firstMs;
   }
 
+  /** Whether every window from its first to its last has an exact result or a recount. */
+  boolean isExactThroughout(long slideMs) {
+    return hasNoHoles(slideMs) && counts.areAllExact();
+  }
+
   boolean isWithin(long fromMs, long toMs) {
     return fromMs <= firstMs && lastMs < toMs;
   }

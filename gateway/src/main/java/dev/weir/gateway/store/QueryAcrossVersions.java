@@ -133,7 +133,7 @@ final class QueryAcrossVersions {
 
   Optional<WindowResult> latest() {
     return versions.stream()
-        .flatMap(each -> each.latest().stream())
+        .flatMap(each -> each.latest().map(each::asBelieved).stream())
         .reduce((older, newer) -> newer);
   }
 
@@ -221,7 +221,7 @@ final class QueryAcrossVersions {
   }
 
   List<WindowResult> held(long fromMs) {
-    return versions.stream().flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream()).toList();
+    return versions.stream().flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream().map(each::asBelieved)).toList();
   }
 
   /** The same as {@link #windows}, with the recount in place of each result that has one. */
@@ -456,7 +456,8 @@ final class QueryAcrossVersions {
         result = after(cursor, shards)) {
       cursor = cursor.with(result.shard(), result.offset());
       int number = result.jobVersion() - versions.get(0).jobVersion();
-      Optional<WindowResult> window = versions.get(number).windowOf(result);
+      QueryResultHistory version = versions.get(number);
+      Optional<WindowResult> window = version.windowOf(result).map(version::asBelieved);
       if (window.isEmpty() && result.positionMs() < loadedFromMs) {
         break;
       }

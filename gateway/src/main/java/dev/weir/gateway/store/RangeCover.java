@@ -151,8 +151,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
     long slideMs = facts.rules().schedule().slideMs();
     long endMs = quarter.lastMs() + slideMs;
     return endMs >= quarter.startMs() + QuarterHourSums.LENGTH_MS
-        && (quarter.counts().exact() + quarter.counts().recounted()) * slideMs
-            == endMs - quarter.firstMs();
+        && quarter.isExactThroughout(slideMs);
   }
 
   /** Adds the pieces of each plan to its span. */
