@@ -221,7 +221,9 @@ final class QueryAcrossVersions {
   }
 
   List<WindowResult> held(long fromMs) {
-    return versions.stream().flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream().map(each::asBelieved)).toList();
+    return versions.stream()
+        .flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream().map(each::asBelieved))
+        .toList();
   }
 
   /** The same as {@link #windows}, with the recount in place of each result that has one. */

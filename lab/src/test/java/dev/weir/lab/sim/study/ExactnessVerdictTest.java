@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
-import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.engine.recount.PublishedWindowSummary;
 import dev.weir.gateway.row.ShardResult;
 import dev.weir.gateway.totals.Certainty;
