@@ -40,6 +40,7 @@
 | TABLES-28 | An outage's changes to a table are dated only if they are in order or fit the heap | `TableCopierTest` |
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
+| SILENCE-1 | A new gateway [notices a silence late](gateway/silence-by-offsets.md) if producers stamp the input and send records without events | `SilenceJudgeTest` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | MOVE-7 | [A move onto a mirror that stamps anew](moves/move-onto-mirror.md) counts what it copied late twice, once that time is accepted | `MovedJobIT` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |

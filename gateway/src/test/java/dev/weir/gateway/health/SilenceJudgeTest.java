@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SilenceJudgeTest {
   private static final long START_MS = 1_800_000_000_000L;
@@ -222,6 +223,18 @@ class SilenceJudgeTest {
     heldSinceMs = 0;
     lastMs = sendIn(16);
     assertThat(silentSince(old, lastMs, lastMs + 100)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: SILENCE-1 a new gateway dates the last event by the job's cuts",
+      withExceptions = AssertionError.class)
+  void aNewJudgeFindsASilenceAmongRecordsWithoutEventsThoughProducersStampThem() {
+    window = "INTERVAL '1' HOUR";
+    long nowMs = sendIn(0) + 100_000;
+    records.add(nowMs);
+
+    assertThat(silentSince(judge("10s"), nowMs, nowMs)).isPresent();
   }
 
   @Test
