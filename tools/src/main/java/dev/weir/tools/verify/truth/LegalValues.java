@@ -100,7 +100,8 @@ final class LegalValues {
     if (field.type() == Field.Type.DECIMAL && value instanceof Number) {
       long units =
           new BigDecimal(value.toString()).scaleByPowerOfTen(field.scale()).longValueExact();
-      return Math.negateExact(Math.negateExact(units)); // A decimal's range is symmetric.
+      // Only a strict reading refuses the one value that has no negative.
+      return units == Long.MIN_VALUE && field.reading().strict() ? null : units;
     }
     if (field.type() == Field.Type.TIMESTAMP && value instanceof String text) {
       return epochMs(text);

@@ -39,6 +39,7 @@ class TypesTest {
           decimal, scale: 2 | 0e99999999999                 | 0.00
           decimal, scale: 2 | 92233720368547758.07          | 92233720368547758.07
           decimal, scale: 2 | 92233720368547758.08          | invalid
+          decimal, scale: 2 | -92233720368547758.08         | invalid
           decimal, scale: 2 | 1e99999999999                 | invalid
           decimal, scale: 2 | 12.505                        | invalid
           decimal, scale: 2 | "12.50"                       | invalid
@@ -94,6 +95,9 @@ class TypesTest {
           text, optional: true, values: [a] | ""                             | null
           decimal, scale: 2                 | 12.505                         | 12.51
           decimal, scale: 2                 | -12.505                        | -12.51
+          decimal, scale: 3                 | -9223372036854775.808          | -9223372036854775.808
+          decimal, scale: 3, round: never   | -9223372036854775.808          | -9223372036854775.808
+          decimal, scale: 3                 | -9223372036854775.809          | invalid
           decimal, scale: 2                 | 0.30000000000000004            | 0.30
           decimal, scale: 0                 | "-0.5"                         | -1
           decimal, scale: 2                 | 1.005e1                        | 10.05
