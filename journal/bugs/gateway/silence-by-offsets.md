@@ -26,3 +26,6 @@ A new gateway calls a rare source silent if retention has left it fewer than 19 
 **What is left.** If producers stamp the input, a new gateway dates the last event by the job's cuts. Among records without events it may then notice a silence later than a running one, by up to a window or the limit, whichever is shorter.
 
 **Tests.** `SilenceJudgeTest`, and `SilentSourceIT.soTheyAreWhileTheirRecordsAreAbortedOrHoldNoEvent`
+
+**After a change of windows.** An independent test of this fix added a query with shorter windows while a source was dead, and the budget was `safe` again for good. The new judge looked for six 5 s windows in a row among cuts that were 10 s apart.
+A source is now steady if it was so by any length of window that the job has had (`SilenceJudgeTest.aSourceThatWasSteady…`).

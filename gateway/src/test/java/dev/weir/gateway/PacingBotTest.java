@@ -58,17 +58,18 @@ class PacingBotTest {
   }
 
   @Test
-  void inEventTimeItKeepsEnoughForTheSpendThatLatenessHides() throws IOException {
+  void inEventTimeItKeepsEnoughForTheSpendThatLatenessHides() {
     job.served.close();
     job =
         new Budgeted(
             START, file -> Log.inEventTime(file).replaceFirst("lateness: \\w+", "lateness: 90s"));
     job.put("c1", 1000);
-    job.spend(0, 1, "c1", 400);
+    job.spend(0, 30, "other", 1); // The first windows in event time are not owed.
+    job.spend(30, 31, "c1", 400);
     start(job.served.gateway.url(), "daily");
 
     // 600 is left, and a fivefold surge would spend 21,000 in 105 s.
-    assertThat(says.readLine()).isEqualTo("c1 BID 3%");
+    awaitLine("c1 BID 3%");
   }
 
   @Test

@@ -340,6 +340,19 @@ class UnusedEventsTest {
   }
 
   @Test
+  void anOlderJobsInvalidRecordsAreNotDilutedByTheItemsThatCameAfterItsUpgrade() throws Exception {
+    UnaryOperator<String> withItems = file -> "each: line\nmax_items: 1000\n" + file;
+    log.change(store, 1, withItems, Set.of(JobTrait.UNWEIGHED_RECORDS));
+    served.add(withInvalid(window(1), 2).commit());
+    log.change(store, 2, withItems);
+    served.add(window(2).commit());
+
+    assertThat(total(1, 2).at("/rows/0/degraded").asBoolean(true)).isFalse();
+    assertThat(total(1, 3).at("/rows/0/reasons").toString()).contains("invalid_input");
+    assertThat(total(2, 3).at("/rows/0/degraded").asBoolean(true)).isFalse();
+  }
+
+  @Test
   void anOlderJobsLastWindowMayLackTheInvalidEventsThatCameAfterItsUpgrade() throws Exception {
     log.change(store, 1, Log::inEventTime, Set.of(JobTrait.UNUSED_IN_TOTAL));
     served.add(window(1).commit(), window(2).commit());

@@ -42,5 +42,7 @@ public enum JobTrait {
   /** No node recorded what the input lost. */
   UNWATCHED_INPUT,
   /** Results count tombstones as events, and do not say which groups had unused ones. */
-  UNUSED_IN_TOTAL
+  UNUSED_IN_TOTAL,
+  /** With {@code each}, results count an invalid record as one event, whatever items it had. */
+  UNWEIGHED_RECORDS
 }

@@ -4,10 +4,12 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.Sources;
 import dev.weir.core.job.WindowArithmetic;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Judges whether one source is silent: after its {@code max_silence} or, if it has none and is
@@ -50,8 +52,11 @@ final class SilenceJudge {
   /** How finely the first look dates the last event. */
   private final long grainMs;
 
-  /** Empty if the source has a limit of its own. */
-  private final Optional<Steadiness> steadiness;
+  /**
+   * One for each length of window that the job has had, so that a change does not forget a steady
+   * past. Empty if the source has a limit of its own.
+   */
+  private final List<Steadiness> steadiness;
 
   // Of the last look. The first two are null until one has succeeded.
   private Between lastEvent;
@@ -70,6 +75,11 @@ final class SilenceJudge {
    * @param isStamped whether brokers stamp it, so that its offsets at any time can be found
    */
   SilenceJudge(Job job, int source, long firstMs, boolean isStamped, Log log) {
+    this(job, List.of(), source, firstMs, isStamped, log);
+  }
+
+  /** The same for a job that has had earlier versions with the source. */
+  SilenceJudge(Job job, List<Job> earlier, int source, long firstMs, boolean isStamped, Log log) {
     this.job = job;
     this.source = source;
     this.firstMs = firstMs;
@@ -79,7 +89,12 @@ final class SilenceJudge {
     limitMs = own.orElse(SILENT_WINDOWS * windowMs);
     grainMs = isStamped ? 1000 : job.windowLengthMs();
     steadiness =
-        own.isPresent() ? Optional.empty() : Optional.of(new Steadiness(windowMs, firstMs));
+        Stream.concat(Stream.of(job), earlier.stream())
+            .filter(any -> own.isEmpty())
+            .map(version -> windowMs(version, source))
+            .distinct()
+            .map(itsWindowMs -> new Steadiness(itsWindowMs, firstMs))
+            .toList();
   }
 
   /** The shortest time between the results of a query that reads it. A pane may be far shorter. */
@@ -98,12 +113,9 @@ final class SilenceJudge {
     }
     // So early no run of windows can have been followed by a silence.
     long youthMs =
-        limitMs
-            + steadiness
-                .map(any -> (Steadiness.IN_A_ROW - 1) * limitMs / SILENT_WINDOWS)
-                .orElse(0L);
+        limitMs + (steadiness.isEmpty() ? 0 : (Steadiness.IN_A_ROW - 1) * limitMs / SILENT_WINDOWS);
     if (nowMs - firstMs < youthMs) {
-      steadiness.ifPresent(Steadiness::sawStart);
+      steadiness.forEach(Steadiness::sawStart);
     } else if (ends == null && silentSinceMs.isEmpty()) {
       silentSinceMs = OptionalLong.of(nowMs - limitMs); // It stands unless the look knows better.
     }
@@ -133,7 +145,9 @@ final class SilenceJudge {
       long lastMs = lastEventMs(probed);
       boolean isOver = nowMs - lastMs >= limitMs;
       boolean isSilent =
-          isOver && steadiness.map(its -> its.isSteady(activity, nowMs)).orElse(true);
+          isOver
+              && (steadiness.isEmpty()
+                  || steadiness.stream().anyMatch(its -> its.isSteady(activity, nowMs)));
       silentSinceMs = isSilent ? OptionalLong.of(lastMs) : OptionalLong.empty();
       isQuiet = isOver;
     }
@@ -145,7 +159,7 @@ final class SilenceJudge {
         activity.lastWindowMs(fromMs, WindowArithmetic.floor(nowMs, grainMs), grainMs);
     if (found.isEmpty()) {
       // If the last event has expired, older totals need not be stale for it.
-      long atMs = steadiness.isPresent() ? Math.max(firstMs, nowMs - limitMs) : firstMs;
+      long atMs = steadiness.isEmpty() ? firstMs : Math.max(firstMs, nowMs - limitMs);
       return new Between(atMs, atMs);
     }
     long endMs = found.getAsLong() + grainMs;

@@ -55,7 +55,14 @@ public final class SilenceWatch {
       long firstMs = history.firstWith(source).firstWindowMs();
       boolean isStamped = !version.isByArrival(job.topics().get(source));
       finders.add(new EventFinder(kafka, job, source));
-      judges.add(new SilenceJudge(job, source, firstMs, isStamped, viewer -> look(number, viewer)));
+      List<Job> versions =
+          history.versions().stream()
+              .map(history::outline)
+              .filter(its -> number < its.sources().count())
+              .toList();
+      judges.add(
+          new SilenceJudge(
+              job, versions, source, firstMs, isStamped, viewer -> look(number, viewer)));
     }
   }
 

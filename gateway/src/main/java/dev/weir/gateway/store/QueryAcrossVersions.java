@@ -277,14 +277,29 @@ final class QueryAcrossVersions {
             .map(part -> part.history.rules().subsets())
             .reduce((some, others) -> some.stream().filter(others::contains).toList())
             .orElse(List.of());
+    boolean countsItems = parts(fromMs, toMs).stream().anyMatch(part -> countsItems(part.history));
     UnusedEvents own =
         versions.stream()
-            .map(each -> each.facts().unusedFor(fromMs, toMs, untilMs))
+            .map(each -> weighed(each.facts().unusedFor(fromMs, toMs, untilMs), each, countsItems))
             .reduce(invalidAfterUpgrade(toMs), UnusedEvents::plus);
     return lateEventsOf(fromMs, toMs)
         .map(later -> own.plus(later.beyondOwn(untilMs)))
         .orElse(own)
         .judgedBy(throughout);
+  }
+
+  /** Under a WHERE, a query's own events are worked out from its sums, which are of items. */
+  private static boolean countsItems(QueryResultHistory version) {
+    return !version.job().has(JobTrait.UNWEIGHED_RECORDS)
+        || !version.job().takesEveryEvent(version.query());
+  }
+
+  /** An older version's invalid records must not be set against items as if each were one. */
+  private static UnusedEvents weighed(
+      UnusedEvents unused, QueryResultHistory version, boolean isAmongItems) {
+    return isAmongItems && version.job().has(JobTrait.UNWEIGHED_RECORDS)
+        ? unused.weighingInvalidAs(RecordLimits.of(version.job(), version.query()).mostItems())
+        : unused;
   }
 
   /**

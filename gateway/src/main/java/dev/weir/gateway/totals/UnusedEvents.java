@@ -213,6 +213,11 @@ public record UnusedEvents(
             owners.own(), owners.unselected(), owners.unread(), groups, owners.nearby()));
   }
 
+  /** For results that count an invalid record as one event, though it may have had so many. */
+  public UnusedEvents weighingInvalidAs(int items) {
+    return plus(map(0, its -> new SubsetCounts(0, its.invalid() * (items - 1), 0, 0)));
+  }
+
   /** Whether any number of unread events may be late. */
   public boolean isUncounted() {
     return owners.unread() >= UNCOUNTED;

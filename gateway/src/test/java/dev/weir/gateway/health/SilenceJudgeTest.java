@@ -185,6 +185,19 @@ class SilenceJudgeTest {
     assertThat(silentSince(judge(""), lastMs, lastMs + 30_000)).contains(lastMs);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 60})
+  void aSourceThatWasSteadyStaysSoWhenTheJobsWindowsChange(int seconds) {
+    Job before = job("");
+    long lastMs = sendIn(0, 1, 2, 3, 4, 5);
+    window = "INTERVAL '%d' SECOND".formatted(seconds);
+    var after =
+        new SilenceJudge(
+            job(""), List.of(before), 1, START_MS, isStamped, viewer -> viewer.accept(new Log()));
+
+    assertThat(silentSince(after, lastMs, lastMs + 600_000)).isPresent();
+  }
+
   @Test
   void strayEventsLeaveASourceSteadyForOldAndNewJudgesAlikeUntilThereHaveBeenMany() {
     SilenceJudge old = judge("");

@@ -74,6 +74,9 @@ public final class StoredFormats implements EarlierFormats {
   private static Job read(String jobFile, JobManifest version, Set<JobTrait> traits) {
     Map<String, Set<Misreading>> inSql = new HashMap<>();
     Job job = JobFile.parse(jobFile, traits, inSql::putAll);
+    if (version.format() <= 6 && job.hasItems() && !job.has(JobTrait.UNWEIGHED_RECORDS)) {
+      return read(jobFile, version, plus(traits, JobTrait.UNWEIGHED_RECORDS));
+    }
     return job.withMisreadings(Misreadings.of(job, jobFile, version.format(), inSql));
   }
 

@@ -64,6 +64,14 @@ class StoredFormatsTest {
   }
 
   @Test
+  void onlyTheEarlierVersionOfAJobWithItemsCountsAnInvalidRecordAsOneEvent() {
+    JobManifest old = stored("each: line\nmax_items: 9\n" + JobFile.defaultText(), 6);
+
+    assertThat(old.job().traits()).containsExactly(JobTrait.UNWEIGHED_RECORDS);
+    assertThat(upgraded(old).job().traits()).isEmpty();
+  }
+
+  @Test
   void theMeaningThatFormat6KeptOfAnEarlierJobIsKeptAgain() {
     String file = file("min: 0", "SUM(v)");
     var meaning = new StoredFormats().traitsAfter(stored(file, 3));
