@@ -15,9 +15,9 @@ Each reader thread now times its saves (`SaveTimer`), and its node reports the r
 | A write was forecast from heartbeats that had queued behind partials | Their offsets show which did (`RoundTrips`) | `RoundTripsTest` |
 | Kafka's delay counted as a merger's lack of CPU, so it left partials out | Not if it mostly waited for them | `OverloadedMergerTest` |
 | Shards reported their gaps in every round, saved or not | Each report is saved before the latest is sent | `SlowReplicationTest`, `PlanSenderTest` |
-| A standby fenced a leader that had seemed idle for a second, since its heartbeats were slow to come | Only the leader's own heartbeats can show that it has been idle | `RivalMergersTest` |
+| A standby fenced a leader that had seemed idle for a second, since its heartbeats were slow to come | Only the leader's own heartbeats can show that it has been idle, and it is not idle until its commit shows in the ledger | `RivalMergersTest` |
 
-**The fencing** showed on real processes with 24 shards, as up to 15 claims in a window, each of which threw a write away.
+**The fencing** showed on real processes with 24 shards, as up to 15 claims in a window, each of which threw a write or a receipt away. The first half of the bound left up to 12.
 
 **The reports of gaps** showed as soon as simulated brokers took time by the bytes. With 24 shards and replication at 1.3 times its need, every window after a slowdown missed input.
 The reports kept their broker 10 s behind, which kept the windows incomplete, which kept the reports coming. With the bound on them, on heartbeats and on readers' reports, of which the engine had the last two already, the second window was on time and whole.

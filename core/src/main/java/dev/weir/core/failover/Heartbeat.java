@@ -30,7 +30,7 @@ public record Heartbeat(
     STAYS_ALERT(2),
     /** It sends them often before a close too, since a long window has no time for a takeover. */
     IS_ALERT_EARLY(4),
-    /** It is at work on a claim or a result, which a rival would only have to begin again. */
+    /** It is at work on a claim or a result, or its commit has yet to show in the ledger. */
     IS_BUSY(8);
 
     private final int bit;

@@ -110,6 +110,10 @@ public final class MergerReplica {
   private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile Set<Sign> rivalSigns = Set.of();
   private volatile long busySinceMs = Long.MAX_VALUE;
+
+  /** When it made a commit that it has yet to see in the ledger, and so has its standby. */
+  private volatile long unseenCommitMs = Long.MAX_VALUE;
+
   private volatile boolean hasLongWindows;
   private volatile int tailStrata;
   private volatile boolean expectsLongWindows;
@@ -497,9 +501,13 @@ public final class MergerReplica {
               case LEADS -> true;
               case STAYS_ALERT -> composes;
               case IS_ALERT_EARLY -> mayHaveLongWindows();
-              case IS_BUSY -> busySinceMs <= nowMs && nowMs - LONGEST_WORK_MS < busySinceMs;
+              case IS_BUSY -> isRecent(busySinceMs, nowMs) || isRecent(unseenCommitMs, nowMs);
             });
     return new Heartbeat(setup.node(), signs, nowMs, Map.of());
+  }
+
+  private static boolean isRecent(long sinceMs, long nowMs) {
+    return sinceMs <= nowMs && nowMs - LONGEST_WORK_MS < sinceMs;
   }
 
   public double rowsKeptShare() {
@@ -548,6 +556,7 @@ public final class MergerReplica {
     @Override
     public void committed() {
       share.published();
+      unseenCommitMs = log.nowMs();
       settle(publisher.committed());
     }
   }
@@ -569,7 +578,12 @@ public final class MergerReplica {
     public void published(PublicationLedger ledger) {
       if (state() == CATCHING_UP) {
         ledgerAtStart = ledger;
-      } else if (ledger.windowsMs() > merger.ledger().windowsMs()) {
+        return;
+      }
+      if (ledger.windowsMs() >= merger.ledger().windowsMs()) {
+        unseenCommitMs = Long.MAX_VALUE;
+      }
+      if (ledger.windowsMs() > merger.ledger().windowsMs()) {
         // A ledger with no more windows than it already knows of is one that it wrote itself.
         publisher.sawLedger(ledger);
         settle(ledger);

@@ -3,6 +3,8 @@ package dev.weir.core.failover;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.weir.core.Toy;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -40,6 +42,11 @@ class RivalMergersTest {
 
   private int savedRecords;
 
+  /** From a commit until it shows in the ledger. */
+  private long markersMs;
+
+  private final NavigableMap<Long, PublicationLedger> unmarked = new TreeMap<>();
+
   @Test
   void theSeniorKeepsTheShardIfAClaimIsQuick() {
     claimMs = 400;
@@ -67,6 +74,15 @@ class RivalMergersTest {
     assertThat(publishedWindows).hasSize(6);
   }
 
+  @Test
+  void norBecauseItsCommitIsSlowToShowInTheLedger() {
+    markersMs = 3000;
+    runForAMinute();
+
+    assertThat(claims).containsExactly("senior");
+    assertThat(publishedWindows).hasSize(6);
+  }
+
   private boolean isStalled() {
     return nowMs % Toy.WINDOW_MS < stallMs;
   }
@@ -82,6 +98,10 @@ class RivalMergersTest {
         savedRecords = records.size();
       }
       hosts.forEach(Host::tick);
+      while (!unmarked.isEmpty() && unmarked.firstKey() <= nowMs) {
+        PublicationLedger committed = unmarked.pollFirstEntry().getValue();
+        records.add(to -> to.published(committed));
+      }
     }
   }
 
@@ -155,7 +175,7 @@ class RivalMergersTest {
     public Reply commit() {
       requireUnfenced();
       PublicationLedger committed = openLedger;
-      records.add(to -> to.published(committed));
+      unmarked.put(nowMs + markersMs, committed);
       return Reply.of(0);
     }
 
