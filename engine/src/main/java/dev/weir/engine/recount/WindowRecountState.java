@@ -18,6 +18,7 @@ import dev.weir.core.recount.RecountAssembler;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.RecountUrgency;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.NodeContext;
@@ -55,7 +56,10 @@ final class WindowRecountState {
   private final JobTopicRangeReader reader;
   private final LaterEdgeFinder laterEdges;
   private final long windowMs;
-  private final long lateSchemas;
+
+  /** What the window is known to lack. */
+  private final StragglerNotice notice;
+
   private final PublishedOffsetRanges known;
   private final long requestId = ThreadLocalRandom.current().nextLong();
   private final Map<Integer, PartitionWindowOffsets> wanted = new TreeMap<>();
@@ -87,9 +91,9 @@ final class WindowRecountState {
       JobTopicRangeReader reader,
       LaterEdgeFinder laterEdges,
       long windowMs,
-      long lateSchemas) {
+      StragglerNotice notice) {
     this.context = context;
-    this.lateSchemas = lateSchemas;
+    this.notice = notice;
     this.throttle = throttle;
     this.live = live;
     version = context.history().get().at(windowMs);
@@ -130,7 +134,7 @@ final class WindowRecountState {
     laterEdges.complete(known);
     var search =
         new StragglerSearch(context.kafka(), context.admin(), context.partitions(), version);
-    return Math.max(seen, search.before(windowMs, known));
+    return Math.max(seen, search.before(windowMs, known, notice.hasStragglers()));
   }
 
   private PublishedOffsetRanges knownTo(JobTopicRangeReader ofSources, Job job) {
@@ -282,10 +286,25 @@ final class WindowRecountState {
     int room = MergerReplicas.roomIn(context.heapForMerging().recountBytes());
     var assembler =
         new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver));
-    return assembler
-        .assemble()
+    Optional<RecountAssembler.Recount> assembled = assembler.assemble();
+    if (shard == 0 && assembled.isPresent() && lacksExpiredStragglers()) {
+      obstacles.addToAll(UnrecountableReason.INPUT_DELETED);
+      stragglersBefore = searchForStragglers();
+      return records(shard, spool);
+    }
+    return assembled
         .map(recount -> records(recount, assembler, spool))
         .filter(any -> !assembler.hasGap());
+  }
+
+  /** A partition that was idle reads as empty once its log has expired, whatever came later. */
+  private boolean lacksExpiredStragglers() {
+    if (!notice.hasStragglers() || obstacles.any().isPresent()) {
+      return false;
+    }
+    Stragglers found = known.stragglers(windowMs, selection.used(partitions));
+    return found.included() + notice.lateSchemas() < notice.offsets()
+        && searchForStragglers() > found.before();
   }
 
   private ShardRecount records(
@@ -297,7 +316,7 @@ final class WindowRecountState {
             .result()
             .withEdges(context.source().edgesOfRecount(windowMs, endMs))
             .withStragglers(
-                new Stragglers(stragglers.before(), stragglers.included() + lateSchemas));
+                new Stragglers(stragglers.before(), stragglers.included() + notice.lateSchemas()));
     if (obstacles.any().isEmpty()) {
       tellMergers(result.shard(), recount.largest());
     }
