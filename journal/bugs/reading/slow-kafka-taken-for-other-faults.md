@@ -15,7 +15,7 @@ Each reader thread now times its saves (`SaveTimer`), and its node reports the r
 | A write was forecast from heartbeats that had queued behind partials | Their offsets show which did (`RoundTrips`) | `RoundTripsTest` |
 | Kafka's delay counted as a merger's lack of CPU, so it left partials out | Not if it mostly waited for them | `OverloadedMergerTest` |
 | Shards reported their gaps in every round, saved or not | Each report is saved before the latest is sent | `SlowReplicationTest`, `PlanSenderTest` |
-| A standby fenced a leader that had seemed idle for a second, since its heartbeats were slow to come | Only the leader's own heartbeats can show that it has been idle, and it is not idle until its commit shows in the ledger | `RivalMergersTest` |
+| A standby fenced a leader that had seemed idle for a second, since its heartbeats were slow to come | Only the leader's own heartbeats can show that it has been idle, and it stays busy, with frequent heartbeats, until its commit shows in the ledger | `RivalMergersTest` |
 
 **The fencing** showed on real processes with 24 shards, as up to 15 claims in a window, each of which threw a write or a receipt away. The first half of the bound left up to 12.
 

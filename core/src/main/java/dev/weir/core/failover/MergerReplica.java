@@ -358,6 +358,10 @@ public final class MergerReplica {
    * last close are due.
    */
   private long alertSinceMs(long nowMs) {
+    long commitMs = unseenCommitMs;
+    if (state().leads() && isRecent(commitMs, nowMs)) { // Its standby still counts its heartbeats.
+      return Math.min(owedSinceMs, schedule.windowOf(commitMs));
+    }
     return nowMs < composingUntilMs(nowMs)
         ? Math.min(owedSinceMs, schedule.windowOf(nowMs))
         : alertForCloseMs();

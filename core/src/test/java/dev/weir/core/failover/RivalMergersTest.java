@@ -3,8 +3,6 @@ package dev.weir.core.failover;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.weir.core.Toy;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -17,8 +15,10 @@ import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
