@@ -17,10 +17,12 @@ Delays are of the windows that ended after the slowdown. Bytes are those of part
 |---|--:|--:|--:|--:|--:|
 | Replication has 1.3 times its need | 1 | 13.5 s | 5.8 s | 3.8 s | 0.91 |
 | The same, while standbys still fenced leaders whose heartbeats were slow | 24 | 49 and 30 s | 27 and 17 s | **29 and 12 s** | |
-| The same, after that was fixed | 24 | 25.6 s | 15.8 s | 5.3 s | 0.92 |
+| The same, once only a leader's own heartbeats could show it idle | 24 | 25.6 s | 15.8 s | 5.3 s | 0.92 |
+| The same, once a leader also stayed alert until its commit showed | 24 | 27.0 s | 16.3 s | **7.0 s, but marked late** | 0.89 |
 | All run 50 ms in every 400 for 15 s, with no cap on links | 24 | 0.5 s | 0.6 s | 0.5 s | 0.88 |
 
 No window skipped or missed input, and no partial was in the log twice. With 24 shards and 1.3 times the need, calm windows take about 5 s, so the third has little to spare.
+In the last such run no shard changed hands before the slowdown, where up to seven had in a window. Claims, commits and aborts that wait over 5 s still fail, so 21 shards were claimed again as it ended.
 `SlowReplicationTest` is the same in the simulator.
 
 ## Broker faults and power cuts
