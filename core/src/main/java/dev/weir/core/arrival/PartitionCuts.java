@@ -219,10 +219,16 @@ public final class PartitionCuts {
     return get(firstWhere(entry -> entry.untilMs() >= boundaryMs));
   }
 
-  /** Whether a cut is at an offset because the log ended there, and so between two batches. */
+  /**
+   * Whether a cut is at an offset because the log ended there, and so between two batches. A first
+   * cut with no epoch may be one that a load found in a mirror, which makes its own batches.
+   */
   boolean logEndedAt(long offset) {
     int first = firstWhere(entry -> entry.offset() >= offset);
-    return first < size() && get(first).offset() == offset && !get(first).byTimestamps();
+    return first < size()
+        && get(first).offset() == offset
+        && !get(first).byTimestamps()
+        && (first > 0 || get(first).leaderEpoch() >= 0);
   }
 
   /** The window that an offset arrived in. It must not be empty. */

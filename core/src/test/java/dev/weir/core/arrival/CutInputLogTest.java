@@ -221,6 +221,19 @@ class CutInputLogTest {
   }
 
   @Test
+  void aMirrorsBatchMayLieAcrossTheCutThatALoadFound() {
+    var found = new WindowBoundaryCut.End(0, 50, EventBatch.UNKNOWN_EPOCH, false);
+    log.cuts = Cuts.table(Cuts.of(0, false, "topic", 1, List.of(found)));
+    log.lastBatchFrom = 20;
+    log.end = 100;
+    runUntil(window(1), 0);
+    log.cuts = log.cuts.plus(read(1, log.end));
+    runUntil(window(1) + 200, 0);
+
+    assertThat(used(0)).isEqualTo(whole(50, 100));
+  }
+
+  @Test
   void theClockIsHeededAfterEachBatchOfAFewLongEvents() {
     log.end = 100;
     log.batchOffsets = 1;

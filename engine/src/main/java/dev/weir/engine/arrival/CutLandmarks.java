@@ -26,7 +26,7 @@ final class CutLandmarks {
   /** It looks no further back for that many records, or for one that differs from the rest. */
   private static final int MOST_OFFSETS = 1 << 15;
 
-  private record Seen(long stampMs, long hash) {}
+  private record Seen(long offset, long stampMs, long hash) {}
 
   private CutLandmarks() {}
 
@@ -36,27 +36,42 @@ final class CutLandmarks {
     for (long back = 2 * LEAST_RECORDS; back <= MOST_OFFSETS; back *= 8) {
       List<Seen> seen = new ArrayList<>();
       long from = Math.min(offset, Math.max(start, offset - back));
-      var sink = RecordSink.of(record -> seen.add(new Seen(record.timestamp(), hashOf(record))));
+      var sink =
+          RecordSink.of(its -> seen.add(new Seen(its.offset(), its.timestamp(), hashOf(its))));
       reader.readRange(partition, from, offset, sink.withTombstones());
-      // Among equal records, a shorter run would also match too early.
-      boolean isTelling = seen.stream().distinct().count() > 1;
-      if (from == 0 || (isTelling && (seen.size() >= LEAST_RECORDS || from == start))) {
-        long firstMs = seen.isEmpty() ? 0 : seen.get(0).stampMs;
-        List<Long> hashes = seen.stream().map(Seen::hash).toList();
-        return Optional.of(new Landmark(partition.topic(), partition.partition(), firstMs, hashes));
+      long firstMs = seen.isEmpty() ? 0 : seen.get(0).stampMs;
+      List<Long> hashes = seen.stream().map(Seen::hash).toList();
+      var landmark = new Landmark(partition.topic(), partition.partition(), firstMs, hashes);
+      boolean isTelling =
+          hashes.stream().distinct().count() > 1 && (seen.size() >= LEAST_RECORDS || from == start);
+      if (from == 0 || (isTelling && !matchesEarlier(reader, landmark, seen))) {
+        return Optional.of(landmark);
       }
     }
     return Optional.empty();
   }
 
+  /** A load takes the first match, which is too early if records repeat with their timestamps. */
+  private static boolean matchesEarlier(TopicReader reader, Landmark landmark, List<Seen> run) {
+    long earliest = run.get(0).offset() - MOST_OFFSETS;
+    return firstMatch(reader, landmark, earliest, run.get(run.size() - 1).offset()).isPresent();
+  }
+
   /** The offset after a landmark's records. Empty if its partition does not have them in a row. */
   static OptionalLong after(TopicReader reader, Landmark landmark) {
+    return landmark.hashes().isEmpty()
+        ? OptionalLong.of(0)
+        : firstMatch(reader, landmark, 0, reader.end(partitionOf(landmark)));
+  }
+
+  private static TopicPartition partitionOf(Landmark landmark) {
+    return new TopicPartition(landmark.topic(), landmark.partition());
+  }
+
+  private static OptionalLong firstMatch(
+      TopicReader reader, Landmark landmark, long earliest, long end) {
     List<Long> wanted = landmark.hashes();
-    if (wanted.isEmpty()) {
-      return OptionalLong.of(0);
-    }
-    var partition = new TopicPartition(landmark.topic(), landmark.partition());
-    long end = reader.end(partition);
+    TopicPartition partition = partitionOf(landmark);
     Deque<Long> last = new ArrayDeque<>();
     var found = new AtomicLong(-1);
     RecordSink sink =
@@ -66,12 +81,15 @@ final class CutLandmarks {
               if (last.size() > wanted.size()) {
                 last.removeFirst();
               }
-              if (last.getLast().equals(wanted.get(wanted.size() - 1))
+              if (found.get() < 0
+                  && last.size() == wanted.size()
+                  && last.getLast().equals(wanted.get(wanted.size() - 1))
                   && wanted.equals(List.copyOf(last))) {
-                found.compareAndSet(-1, record.offset() + 1);
+                found.set(record.offset() + 1);
               }
             });
-    long from = reader.offsetAt(partition, Math.max(0, landmark.firstMs())).orElse(end);
+    long stamped = reader.offsetAt(partition, Math.max(0, landmark.firstMs())).orElse(end);
+    long from = Math.min(end, Math.max(earliest, stamped));
     reader.readRange(partition, from, end, sink.withTombstones(), () -> found.get() >= 0);
     return found.get() < 0 ? OptionalLong.empty() : OptionalLong.of(found.get());
   }

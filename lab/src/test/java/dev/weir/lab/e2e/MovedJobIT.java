@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
+import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.node.JobArrival;
 import dev.weir.gateway.backup.TotalsFolder;
@@ -35,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -287,6 +289,31 @@ class MovedJobIT {
       moved.awaitBacklogAndWindowsPast(endMs);
 
       assertThat(bill(moved, firstMs, endMs)).isEqualTo(Map.of("conce", 7L));
+    }
+  }
+
+  @Test
+  void aCutAfterRecordsThatRepeatIsNotFoundTooEarly() throws Exception {
+    try (Site site = new Site(folder, "20s", WITH_IDS);
+        var reader = new TopicReader(site.kafka())) {
+      site.createInput(1, "CreateTime");
+      long stampMs = System.currentTimeMillis();
+      var empty =
+          new String(CutAtMove.ifUnused(reader, site.input(), "old", stampMs).orElseThrow(), UTF_8);
+      try (var producer = site.kafka().patient().producer(Map.of())) {
+        IntStream.range(0, 700)
+            .mapToObj(i -> Integer.toString(i < 500 ? i : i % 2).getBytes(UTF_8))
+            .map(
+                value -> producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, value)))
+            .toList()
+            .forEach(KafkaFutures::await);
+      }
+      byte[] cut = empty.replace("\"offsets\":[0]", "\"offsets\":[700]").getBytes(UTF_8);
+
+      var landmarks = CutAtMove.landmarksOf(reader, site.input(), cut);
+      byte[] found = CutAtMove.inMirror(reader, cut, landmarks, "new").orElseThrow();
+
+      assertThat(new String(found, UTF_8)).contains("\"offsets\":[700]");
     }
   }
 

@@ -25,6 +25,7 @@ import java.time.temporal.WeekFields;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TimeZone;
@@ -75,6 +76,13 @@ final class TimeFormat {
           ChronoField.NANO_OF_SECOND);
 
   private static final Pattern QUOTED_OR_LETTER = Pattern.compile("'[^']*'|[HhKYy]");
+
+  /** Names that several zones share, and for which the JDK picks an unlikely one. */
+  private static final Map<String, ZoneOffset> SHARED_NAMES =
+      Map.of("BST", ZoneOffset.ofHours(1), "IST", ZoneOffset.ofHoursMinutes(5, 30));
+
+  private static final Pattern SHARED_NAME =
+      Pattern.compile("(?<![A-Z])(" + String.join("|", SHARED_NAMES.keySet()) + ")(?![A-Z])");
 
   /** A format with no year reads 1970, and one with two digits of it reads this century. */
   private static final List<Instant> TRIALS =
@@ -228,7 +236,8 @@ final class TimeFormat {
               time.query(TemporalQueries.offset()), time.query(TemporalQueries.zone()));
       var local = LocalDateTime.from(filled(dateOf(time).atStartOfDay(), PARTS_OF_A_TIME, time));
       ZonedDateTime zoned = local.atZone(zone);
-      return local.atZone(namesZone ? zoneNamedIn(text, zoned) : zone).toInstant().toEpochMilli();
+      boolean goesByName = namesZone && !time.isSupported(ChronoField.OFFSET_SECONDS);
+      return local.atZone(goesByName ? zoneNamedIn(text, zoned) : zone).toInstant().toEpochMilli();
     } catch (DateTimeException e) {
       return null;
     }
@@ -239,14 +248,22 @@ final class TimeFormat {
    * Arizona does not have. The name itself says whether it is summer time.
    */
   private static ZoneId zoneNamedIn(String text, ZonedDateTime inRegion) {
+    String upper = text.toUpperCase(Locale.US);
+    String id = inRegion.getZone().getId().toUpperCase(Locale.US);
+    if (id.contains("/") && upper.contains(id)) {
+      return inRegion.getZone(); // Pacific/Easter is a region, though it has the name EAST in it.
+    }
+    Matcher shared = SHARED_NAME.matcher(upper);
+    if (shared.find()) {
+      return SHARED_NAMES.get(shared.group());
+    }
     ZoneRules rules = inRegion.getZone().getRules();
     TimeZone region = TimeZone.getTimeZone(inRegion.getZone());
     Predicate<Boolean> isNamed =
         summer ->
             IntStream.of(TimeZone.SHORT, TimeZone.LONG)
                 .mapToObj(style -> region.getDisplayName(summer, style, Locale.US))
-                .anyMatch(
-                    name -> text.toUpperCase(Locale.US).contains(name.toUpperCase(Locale.US)));
+                .anyMatch(name -> upper.contains(name.toUpperCase(Locale.US)));
     boolean isSummer = isNamed.test(true);
     if (rules.isFixedOffset() || isSummer == isNamed.test(false)) {
       return inRegion.getZone();
