@@ -11,7 +11,8 @@ The limit on a partial's bytes was looked at as seldom, so on a cluster that cap
 The table admits a margin of three blocks and one record's items beyond that, so it does not overflow. The exception for small tables is gone.
 Recounts test each event instead, which gives up decoding by the block.
 
-**Cost.** One test for each block.
+**Cost.** One test for each block. `weir bench inputs --inputs exact --load 0.5` gave 939, 875 and 732 ns an event without the fix, and 829, 709 and 824 with it, in turns.
+The machine was crowded: one run without it fell behind, and one of each had a window with no good group. So that rules out only a large cost.
 A batch is walked from its start for each partial that it fills. A reader with a very small table sends many partials in a flood.
 
 **What is left.** One record is never split, so one with over 2,048 items of new names near 1,000 bytes can still overflow. One block is not split either, which matters only if it alone makes half a megabyte of breakdown rows.

@@ -11,6 +11,9 @@ may be twice their charge. And a recount has the same peak. The first guess blam
 `HeapBudget.merging` gives that peak the free heap before partials get any, then up to half of the partials' part, and only then lowers the room. A recount gets what is left.
 Raising `WindowRoom`'s charges was rejected, since it would change the method, and cost rows on nodes that have the heap.
 
+A later trial, with no breakdown and a reader that skipped, still ended a merger of 200 MiB. Its partials had half of the free heap, though the node's own objects take more than the eighth that is set aside.
+They now get none of the first 256 MiB that is free, and spill instead.
+
 Signed sums and the rows beside an uncertain cut were held as objects, which nothing charged for. They now go straight into columns.
 
 | The case's merger | Most heap after a full collection | Outcome |
@@ -19,7 +22,7 @@ Signed sums and the rows beside an uncertain cut were held as objects, which not
 | With spilling alone | 497 MiB | Stays up, and collects all the time |
 | With the peak counted too | 343 MiB | Stays up |
 
-**Cost.** None without breakdowns, and none at a heap of 2.5 GiB. On a node with every role whose shares fill its heap, as at 1 or 4 GiB, a job with breakdowns keeps
+**Cost.** A merger with a small heap spills sooner. No room is lost without breakdowns, nor at a heap of 2.5 GiB. On a node with every role whose shares fill its heap, as at 1 or 4 GiB, a job with breakdowns keeps
 38 to 75% of its room. Its recounts have a quarter to a half of theirs, and so make more passes. The factor is reckoned from the sizes in the code, and was measured on one job.
 
 **Tests.** `HeapBudgetTest.thePeaksOfWindows…`.

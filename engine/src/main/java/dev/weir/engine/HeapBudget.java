@@ -34,6 +34,12 @@ public record HeapBudget(
    */
   private static final long LEAST_BESIDE_COMPOSERS_BYTES = 512 << 20;
 
+  /**
+   * Partials get none of so much free heap. An eighth of a small heap does not hold the node's own
+   * objects, the fetches in hand and the slabs that are partly filled.
+   */
+  private static final long KEPT_FREE_BYTES = 256 << 20;
+
   private static final Set<HeapShare> OF_GATEWAY =
       EnumSet.of(HeapShare.GATEWAY_HISTORY, HeapShare.GATEWAY_TOTALS);
 
@@ -112,8 +118,8 @@ public record HeapBudget(
    * <p>Live windows come first, since groups that do not fit lose their rows. Their peak takes the
    * free heap, and then up to half of the partials' part, which only spill sooner. A recount's peak
    * has what is left, and in less room it makes more passes. A node that does not read gives
-   * partials half of the rest, since those of many readers are several times as large as their
-   * sums.
+   * partials up to half of the rest, since those of many readers are several times as large as
+   * their sums.
    *
    * @param peakOverRoom as {@link dev.weir.core.merge.WindowRoom#peakOverRoom}
    */
@@ -129,7 +135,8 @@ public record HeapBudget(
       freeBytes += recountShare - (long) (peakOverRoom * (double) recountBytes);
     }
     long mostSpareBytes = reads ? 0 : HeapShare.READERS_STRATA.of(sharedBytes());
-    long spareBytes = freeBytes < 0 ? freeBytes : Math.min(freeBytes / 2, mostSpareBytes);
+    long restBytes = Math.max(0, freeBytes - KEPT_FREE_BYTES);
+    long spareBytes = freeBytes < 0 ? freeBytes : Math.min(restBytes / 2, mostSpareBytes);
     return new Merging(sumsBytes, halfBytes + spareBytes, recountBytes);
   }
 

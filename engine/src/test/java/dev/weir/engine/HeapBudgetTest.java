@@ -91,6 +91,15 @@ class HeapBudgetTest {
     assertThat(heap.partialsBytes()).isGreaterThan(budget.bytes(HeapShare.MERGERS, job) / 5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200,33", "512,85", "2547,512"})
+  void aMergerGivesPartialsItsFreeHeapOnlyIfThereIsPlenty(long heapMib, long partialsMib) {
+    var budget = new HeapBudget(heapMib * MIB, false, true, false, OptionalLong.empty());
+
+    assertThat((double) budget.merging(job(PLAIN, "off"), 1).partialsBytes() / MIB)
+        .isBetween(partialsMib - 1.0, partialsMib + 1.0);
+  }
+
   @Test
   void byDefaultThosePeaksCostNoRoom() {
     HeapBudget budget = ofEveryRole(DEFAULT_MIB, OptionalLong.empty());
