@@ -7,13 +7,16 @@ import dev.weir.gateway.auth.TokenVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 
 /** Campaigns against their budgets, in a browser. */
 class BudgetsDashboardIT extends BrowserFixture {
@@ -94,6 +97,144 @@ class BudgetsDashboardIT extends BrowserFixture {
                 + Budgeted.BUDGETS);
     job.spend(1, 2, "cut", 1);
     see(".budget", "unknown since the job was changed");
+  }
+
+  /** Serves only those with a token, and returns one that is limited to a campaign. */
+  private String requireToken(Path folder, String campaign) throws Exception {
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
+    var only = Map.of("campaign_id", Set.of(campaign));
+    var access = new AccessRights(true, only, false, System.currentTimeMillis() + 3_600_000);
+    served.close();
+    served = new Served(Served.options(TokenVerifier.signedWith(secret, parties), null));
+    return TokenVerifier.sign(secret, parties, access);
+  }
+
+  private static void signIn(String token) {
+    see("h1", "Sign in");
+    browser.findElement(By.cssSelector("input")).sendKeys(token, Keys.ENTER);
+  }
+
+  @Test
+  void whatIsLeftAgreesWithAnEstimatedSpendAndTheWorstCaseIsNamed(@TempDir Path folder)
+      throws Exception {
+    String token = requireToken(folder, "c1");
+    Budgeted job = new Budgeted(served, Log.START, file -> file);
+    job.put("c1", 100 * DOLLAR);
+    var spend = Log.bound(30 * DOLLAR, 20 * DOLLAR, 60 * DOLLAR);
+    served.add(job.log.window(0, 0).basis("sampled").row("c1", "east", spend, 1, 0).commit());
+    open("#view=budgets&tz=UTC");
+    signIn(token);
+
+    see(".budgets tbody", "about 30%", "about $70.00", "worst case $");
+    click(".budgets td a");
+    see(".budget", "about $70.00 left of $100.00, worst case $", "about $30.00 spent since");
+  }
+
+  @Test
+  void aBudgetSaysWhenItsDayBeganInThePagesZoneAndItsLinkCoversThatDay(@TempDir Path folder)
+      throws Exception {
+    String token = requireToken(folder, "c1");
+    // The day begins in UTC with window 6, and in Caracas four hours later, with window 1446.
+    long firstMs = Instant.parse("2026-07-01T23:59:00Z").toEpochMilli();
+    Budgeted job = new Budgeted(served, firstMs, file -> file);
+    job.put("c1", 5000 * DOLLAR);
+    job.spend(0, 1448, "c1", DOLLAR);
+    open("#view=budgets&tz=America/Caracas&period=1h");
+    signIn(token);
+
+    see(".budgets tbody", "$1,442.00", "Jul 1", "20:00");
+    click(".budgets td a");
+    see(".headline strong", "$1,442.00");
+    open("#pick=c1&tz=America/Caracas");
+    see(".headline strong", "$2.00");
+    see(".budget", "$1,442.00 spent since Jul 1", "20:00");
+  }
+
+  @Test
+  void anyNameOfAZoneIsUsedAndNamedAndAWrongOneIsPointedOut() {
+    campaigns(served);
+    Map.of("Asia/Kolkata", "13:30:10", "Europe/Kyiv", "10:00:10", "US/Eastern", "03:00:10")
+        .forEach(
+            (zone, time) -> {
+              open("#view=budgets&tz=" + zone);
+              see("main", "Times are in " + zone, "as of " + time);
+            });
+
+    open("#view=budgets&tz=Mars");
+    see("main", "“Mars” is not a time zone", "hasty");
+  }
+
+  @Test
+  void aLimitThatLastsForYearsSaysWhichYear() {
+    Budgeted job = new Budgeted(served, Log.START, file -> file);
+    job.put("slow", 30 * DOLLAR);
+    job.spend(0, 6, "slow", 1);
+    open("#view=budgets&budget=lifetime&tz=UTC");
+
+    see(".budgets tbody", ", 2036, ");
+  }
+
+  @Test
+  void statusesStayWithANoteWhileResultsAreOverdue() {
+    campaigns(served);
+    served.clock = () -> Log.START + 60_000;
+    open("#view=budgets&tz=UTC");
+
+    see(".budgets", "On track\nresults are overdue", "Underspending\nresults are overdue");
+    see("#banner", "may be too low");
+  }
+
+  @Test
+  void everyRowCanBeReachedAndACampaignsPageLeadsToItsOwn() {
+    Budgeted job = campaigns(served);
+    IntStream.range(0, 55).forEach(nth -> job.put("c" + nth, DOLLAR));
+    open("#view=budgets&tz=UTC");
+    see(".budgets", "the first 50 of 60");
+    click(".budgets .more");
+    eventually(() -> assertThat(count(".budgets tbody tr")).isEqualTo(60));
+    assertThat(text(".budgets h2")).doesNotContain("the first");
+
+    open("#pick=idle&find=hasty&tz=UTC");
+    click(".budget a");
+    see(".budgets", "1 campaign", "idle");
+  }
+
+  @Test
+  void aRefreshKeepsASelectionAndAPress() {
+    campaigns(served);
+    open("#view=budgets&tz=UTC");
+    see(".budgets", "$1.82");
+
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.querySelector('.budgets td:nth-child(3)'))");
+    see(".budgets h2", "paused");
+    assertThat((String) browser.executeScript("return String(getSelection())")).contains("$1.82");
+    browser.executeScript("getSelection().removeAllRanges()");
+    eventually(() -> assertThat(text(".budgets h2")).doesNotContain("paused"));
+
+    var heading = By.cssSelector("button[title='Sort by budget']");
+    eventually(() -> new Actions(browser).clickAndHold(browser.findElement(heading)).perform());
+    see(".budgets h2", "paused");
+    new Actions(browser).release().perform();
+    see(".budgets tbody tr:first-child", "steady");
+  }
+
+  @Test
+  void namesStayInViewWhileTheTableScrollsOnAPhone() {
+    screen(390, 700, "light");
+    campaigns(served);
+    open("#view=budgets&tz=UTC");
+    see(".budgets", "hasty");
+
+    var isInView =
+        browser.executeScript(
+            """
+            const box = document.querySelector('.budgets .scroll');
+            box.scrollLeft = box.scrollWidth;
+            return box.scrollLeft > 0 && box.querySelector('td').getBoundingClientRect().left >= 0;
+            """);
+    assertThat(isInView).isEqualTo(true);
   }
 
   @Test

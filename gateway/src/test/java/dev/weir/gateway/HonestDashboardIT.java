@@ -262,6 +262,18 @@ class HonestDashboardIT extends BrowserFixture {
   }
 
   @Test
+  void theClusterTabWarnsAfterManyLateWindowsThoughTheLatestWasOnTime() {
+    served.serve(scene.log);
+    for (int nth = 61; nth < 70; nth++) {
+      served.add(window(nth).with("late", true).commitAfter(3000));
+    }
+    Incident.NONE.stage(served, scene.log);
+    open("#view=cluster");
+
+    see(".verdict.warning", "9 of the last 10 windows were late");
+  }
+
+  @Test
   void aLinkKeepsTheSearchAndTheSort() {
     play("/#pick=c0001&period=1h");
     see(".leaders", "c0042");

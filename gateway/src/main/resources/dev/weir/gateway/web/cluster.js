@@ -7,6 +7,9 @@ import { clock, compact, percent, runs, seconds, useZone, whole } from './words.
 
 const REFRESH_MS = 1500;
 
+/** If more than this share of recent windows were late, one that is on time does not show that all is well. */
+const OFTEN_LATE = 0.1;
+
 const CAUSES = { kafka: 'Kafka', node: 'Weir’s nodes', no_input: 'Producers', bad_input: 'Producers', overload: 'Load', results: 'Results' };
 const TONES = { alarm: 'alarm', warning: 'warning', notice: 'sampled' };
 const URGENCY = { alarm: 'act now', warning: 'needs mending', notice: 'nothing is broken' };
@@ -72,6 +75,10 @@ const isUnheard = (cluster, node) => node.silent && !node.replaced && !has(clust
 
 function headlineOf({ troubles, windows }) {
   if (!troubles.length) {
+    const late = windows.filter(window => window.late).length;
+    if (late > Math.max(1, OFTEN_LATE * windows.length)) {
+      return verdict('warning', null, `${late} of the last ${windows.length} windows were late`, 'Nothing is wrong at this moment. Choose a late window below to see where its time went.');
+    }
     return windows.length
       ? verdict('good', null, 'On time and on target', 'Kafka, the nodes and the input are well, and nothing is shed.')
       : verdict('', null, 'Waiting for the first window');

@@ -17,15 +17,21 @@ function instantOf(text, zone) {
   return guesses.find(ms => ms + offsetAt(ms) === asUtc) ?? guesses[0];
 }
 
+/** The browser knows more names than it lists, such as Asia/Kolkata. */
+export function isZone(name) {
+  try {
+    wallClock(0, name);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
 export class Period {
   /** Throws a RangeError that says what is wrong with the address. */
   constructor(params) {
     this.zone = params.get('tz');
-    try {
-      wallClock(0, this.zone);
-    } catch {
-      throw new RangeError(`“${this.zone}” is not a time zone.`);
-    }
+    if (!isZone(this.zone)) throw new RangeError(`“${this.zone}” is not a time zone.`);
     [this.fromMs, this.toMs] = ['from', 'to'].map(name => (params.has(name) ? Date.parse(params.get(name)) : undefined));
     if (Number.isNaN(this.fromMs) || Number.isNaN(this.toMs) || this.fromMs >= this.toMs || (this.toMs && this.fromMs === undefined)) {
       throw new RangeError('Its range needs a start, and an end that is later.');

@@ -1,6 +1,6 @@
 // The total so far: its figure and range, how it grew, what it rests on, and Weir's audit of itself.
 import { get } from './api.js';
-import { runsOut, status } from './budgets.js';
+import { about, left, runsOut, since, status, worstLeft } from './budgets.js';
 import { Chart, seriesColor } from './chart.js';
 import { Curves } from './curves.js';
 import { element, fill, link } from './dom.js';
@@ -151,8 +151,11 @@ export class RunningTotal {
 
   #budgetLine({ budget, row }) {
     const { full } = words.unitOf(this.view.query.measures.find(measure => measure.name === budget.measure));
-    return element('p', null, element('a.follow', { href: link({ view: 'budgets', budget: budget.name }) }, `${words.label(budget.name)} budget`),
-      row.left !== null && element('span', null, `${full(row.left)} left of ${full(row.limit)}`, row.runs_out_at !== null && `, runs out ${runsOut(row)}`), status(row));
+    const href = link({ view: 'budgets', budget: budget.name, find: this.view.pick, order: this.view.field });
+    const outlook = row.left !== null && [`${left(row, full)} left of ${full(row.limit)}`, worstLeft(row, full), row.runs_out_at !== null && `runs out ${runsOut(row)}`];
+    return element('p', null, element('a.follow', { href }, `${words.label(budget.name)} budget`),
+      outlook && element('span', null, outlook.filter(Boolean).join(', ')), status(row),
+      outlook && element('small', null, `${about(row, full(row.spent.estimate))} spent since ${since(row)}`));
   }
 }
 

@@ -55,6 +55,12 @@ export const clock = ms => new Date(ms).toLocaleTimeString([], { timeZone, hourC
 export const minute = ms => new Date(ms).toLocaleTimeString([], { timeZone, timeStyle: 'short', hourCycle: 'h23' });
 export const day = ms => new Date(ms).toLocaleDateString([], { timeZone, month: 'short', day: 'numeric' });
 
+const year = ms => new Date(ms).toLocaleDateString([], { timeZone, year: 'numeric' });
+
+/** A day and a time, with the year unless it is this one. */
+export const moment = ms =>
+  `${year(ms) === year(now()) ? day(ms) : new Date(ms).toLocaleDateString([], { timeZone, dateStyle: 'medium' })}, ${minute(ms)}`;
+
 let money;
 
 /** Without a currency, money is written with two decimals and no sign. */
