@@ -43,3 +43,17 @@ The outside cases `peak/*` had three readers at 750,000 events/s, on a machine t
 | The same for 8 s, three times | Not run | **2**, 4.4 s; 1, 3.9 s; 1, 2.9 s |
 
 Both second late windows closed just as the returning broker took leadership back, with Kafka's cores 97 and 99% busy. The 8.2 s were one shard's, and were not traced. One run of each cannot tell these from chance.
+
+## Does a reader's traffic grow with the cluster?
+
+The job of `resent_plans`, with 200 events/s for each reader, links at twice their need, and the same slowdown. Figures are for one reader in 10 s, counted at its network interface, so they include its input.
+Calm is the three windows before the slowdown, and trouble the three from its start. Packets stand in for requests, which were not counted.
+
+| Readers | Received, kB: calm | Trouble | Sent, kB: calm | Trouble | Packets sent: calm | Trouble | Connections |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8 | 617 to 882 | 457 to 787 | 130 to 137 | 105 to 157 | 856 to 887 | 794 to 934 | 28 |
+| 24 | 1,045 to 1,305 | 517 to 936 | 128 to 136 | 125 to 140 | 834 to 861 | 817 to 883 | 29 |
+| 48 | 1,006 to 1,233 | 592 to 799 | 130 to 135 | 115 to 149 | 844 to 922 | 851 to 902 | 31 |
+
+The job had 6,000, 14,000 and 20,000 groups. Each reader was new, and may have been fetching every plan while its code was cold; that was not checked.
+These readers had CPU to spare, so none was helped. Orders among busy readers [still grow with the cluster](../decisions/what-every-node-fetches.md), and were not measured on real processes.
