@@ -16,3 +16,5 @@ Found by an independent test: the outside cases `others/budget_rows_repeated`, `
 
 **Still open (BUDGET-9).** An independent test of this fix spelt a name partly composed in its events. A join normalizes the event's name, and finds the row. A budget looks only for the row's two normal forms, so it was `safe` with exactly 0 at 700 of 500.
 The spellings of a name cannot be listed, so the fix is to normalize each group that is not ASCII as totals are read. `BudgetTotalsTest.aRowHasTheSpendOfASpellingThatIsPartlyComposed` is expected to fail.
+
+The same test deleted the row of one spelling. The other row then owned its 700, but stayed `safe` on a cached 0 until the next window. A row that comes or goes now clears what is known of its other spellings' rows (`BudgetTotalsTest.aRowHasTheSpendOfItsOtherSpelling…`).

@@ -191,6 +191,9 @@ class BudgetTotalsTest {
     job.put(composed, 500);
     job.spend(1, 2, composed, 1);
     assertThat(firstOf(daily()).spending().spent().low()).isEqualTo(101);
+
+    job.served.tables.forEach(table -> table.remove(composed, 0));
+    assertThat(firstOf(daily()).spending().spent().low()).isEqualTo(502);
   }
 
   @Test

@@ -137,8 +137,8 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
     }
     if (seal.map(Seal::job).filter(job -> !job.equals(target.job)).isPresent()) {
       throw new SetupException(
-          ("Topic %s has the totals of another job, such as one that was removed. Delete it and its"
-                  + " rows in any database, or name another with --into.")
+          ("Topic %s has the totals of another job, or of this one before a load. Name another"
+                  + " with --into, or delete it and its rows in any database.")
               .formatted(target.topic));
     }
     Written step = steps.computeIfAbsent(id, any -> new Written());

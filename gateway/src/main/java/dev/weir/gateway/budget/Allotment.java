@@ -125,6 +125,12 @@ public final class Allotment {
     return hidesOthers ? knownHidingOthers : known;
   }
 
+  /** For when other groups' spend begins or ceases to be this row's. */
+  void forget() {
+    known = null;
+    knownHidingOthers = null;
+  }
+
   /** Keeps a standing, unless it has one of a later window. */
   void remember(boolean hidesOthers, Known found) {
     Known old = known(hidesOthers);

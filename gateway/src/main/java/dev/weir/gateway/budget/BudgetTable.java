@@ -154,7 +154,19 @@ public final class BudgetTable {
       }
     }
     badRows.addAndGet(old != null && old.terms.isBad() ? -1 : 0);
+    if (old == null || claims.isEmpty()) {
+      RespeltGroups.otherSpellingsOf(group).stream()
+          .flatMap(other -> find(other).stream())
+          .forEach(this::judgeAfresh);
+    }
     edition = EDITIONS.incrementAndGet();
+  }
+
+  private void judgeAfresh(Allotment row) {
+    row.forget();
+    if (isJudged) {
+      unjudged.add(row);
+    }
   }
 
   /** Empty if the cells name no group. */

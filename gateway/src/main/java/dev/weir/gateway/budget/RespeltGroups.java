@@ -21,13 +21,18 @@ record RespeltGroups(List<Allotment> rows, List<Integer> places) {
         new TreeMap<>((one, other) -> Arrays.compareUnsigned(one.name, other.name));
     for (int at = 0; at < own.size(); at++) {
       Allotment.Terms terms = own.get(at).terms;
-      for (Object[] values : UnicodeSpellings.othersOf(terms.group().asList().toArray())) {
-        var group = new GroupKeyValues(Arrays.copyOf(values, values.length, String[].class));
+      for (GroupKeyValues group : otherSpellingsOf(terms.group())) {
         if (table.find(group).isEmpty()) {
           found.putIfAbsent(new Allotment(terms.of(group), 0), at);
         }
       }
     }
     return new RespeltGroups(List.copyOf(found.keySet()), List.copyOf(found.values()));
+  }
+
+  static List<GroupKeyValues> otherSpellingsOf(GroupKeyValues group) {
+    return UnicodeSpellings.othersOf(group.asList().toArray()).stream()
+        .map(values -> new GroupKeyValues(Arrays.copyOf(values, values.length, String[].class)))
+        .toList();
   }
 }
