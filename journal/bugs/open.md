@@ -63,4 +63,4 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-21 | All roles share one principal |
 | K-3 | A limit that is changed while no gateway runs [is dated by its stamp](gateway/alerts-by-the-wrong-limit.md) |
 | KNOWN-5, J-25, J-31, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
-| DASHBOARD-1 | Budgets' figures on the dashboard mislead |
+| DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |
