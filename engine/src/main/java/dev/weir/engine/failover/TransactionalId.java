@@ -202,6 +202,11 @@ public final class TransactionalId implements FencedWriter.Id {
     return CompletableFuture.runAsync(this::endLastTransaction, soon);
   }
 
+  /** Aborts whatever is open under it, in the background, and so fences its writer. */
+  public CompletableFuture<Void> fenceSoon() {
+    return CompletableFuture.runAsync(() -> fence(current()), BACKGROUND);
+  }
+
   private boolean isOpen(String id) {
     try {
       return describe(id).state() == TransactionState.ONGOING;

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -83,7 +85,7 @@ public final class LateMarkTask implements WorkerThread.Task {
             .map(shard -> new TopicPartition(context.topics().results(), shard))
             .collect(Collectors.toSet());
     if (!markers.keySet().equals(partitions)) {
-      finish();
+      closeLog();
       markers.keySet().retainAll(partitions);
     }
     int shards = partitions.stream().mapToInt(each -> each.partition() + 1).max().orElse(0);
@@ -94,7 +96,7 @@ public final class LateMarkTask implements WorkerThread.Task {
     }
     workedNs = worked ? System.nanoTime() : workedNs;
     if (markers.isEmpty()) {
-      finish();
+      closeLog();
     } else if (worked && System.nanoTime() - savedNs >= SAVE_EVERY_NS) {
       save();
     }
@@ -153,7 +155,7 @@ public final class LateMarkTask implements WorkerThread.Task {
         workedNs = System.nanoTime();
         LOG.warn("Late results in {} cannot be marked: {}", partition, e.toString());
       }
-      finish(); // An answer may still come for the read that failed.
+      closeLog(); // An answer may still come for the read that failed.
       return false;
     }
   }
@@ -196,8 +198,21 @@ public final class LateMarkTask implements WorkerThread.Task {
     return context.topics().lateMarkGroup();
   }
 
+  /** The thread may have been interrupted, which a join ignores. */
   @Override
   public void finish() {
+    var aborts = markers.values().stream().map(ShardLateMarker::abortUnfinished);
+    try {
+      CompletableFuture.allOf(aborts.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException e) {
+      LOG.warn(
+          "A late mark's transaction may be left open, and hide later results until it times out: {}",
+          e.getCause().toString());
+    }
+    closeLog();
+  }
+
+  private void closeLog() {
     if (log != null) {
       log.close();
       log = null;

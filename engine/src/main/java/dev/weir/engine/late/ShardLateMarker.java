@@ -3,6 +3,7 @@ package dev.weir.engine.late;
 import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.failover.FencedWriter;
+import dev.weir.engine.failover.TransactionalId;
 import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.failover.WriterTimeouts;
 import dev.weir.engine.late.UnmarkedResults.Unmarked;
@@ -13,6 +14,7 @@ import dev.weir.kafka.follow.BatchFollower;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -41,16 +43,18 @@ final class ShardLateMarker {
 
   private final NodeContext context;
   private final TopicPartition partition;
+  private final TransactionalId id;
   private final FencedWriter writer;
   private final UnmarkedResults results = new UnmarkedResults();
   private long position;
   private long openSinceMs = Long.MAX_VALUE;
+  private boolean mayBeInATransaction;
 
   ShardLateMarker(NodeContext context, TopicPartition partition, long fromOffset) {
     this.context = context;
     this.partition = partition;
     position = fromOffset;
-    var id =
+    id =
         WriterIds.ofLateMarkers(
             context.kafka(), context.admin(), context.topics(), partition.partition());
     writer = new FencedWriter(context.kafka().patient(), id, () -> WriterTimeouts.OF_RESULTS);
@@ -104,10 +108,20 @@ final class ShardLateMarker {
     try (writer) {
       writer.claimAnd(
           () -> {
+            mayBeInATransaction = true;
             transaction.run();
+            mayBeInATransaction = false;
             return null;
           });
     }
+  }
+
+  /**
+   * Aborts a transaction of its own that was cut short, which would hide all later results until it
+   * timed out. It does so by a fence, since the dropped producer's write may still be unanswered.
+   */
+  CompletableFuture<Void> abortUnfinished() {
+    return mayBeInATransaction ? id.fenceSoon() : CompletableFuture.completedFuture(null);
   }
 
   private void mark(List<Unmarked> overdue, BatchFollower log) {

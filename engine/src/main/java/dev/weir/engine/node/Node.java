@@ -42,6 +42,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -319,17 +320,13 @@ public final class Node implements AutoCloseable {
             options.zone(),
             new CpuNeed());
     JobVersionPipelines pipelines = new JobVersionPipelines(context, cpu, offer);
+    // The marker is interrupted before the handover, and awaited after it, so it delays none.
+    Optional<WorkerThread> marks =
+        offer.merges() ? Optional.of(startLateMarks(context, pipelines)) : Optional.empty();
+    closers.push(() -> marks.ifPresent(WorkerThread::close));
     closers.push(pipelines::close);
     closers.push(context.start("versions", pipelines)::close);
-    if (offer.merges()) {
-      var marks =
-          new LateMarkTask(
-              context,
-              () -> pipelines.shards(MergerReplicas::shards),
-              () -> pipelines.shards(MergerReplicas::publishing),
-              () -> pipelines.shards(MergerReplicas::mergingLongWindows));
-      closers.push(context.start("late-marks", marks)::abandon);
-    }
+    closers.push(() -> marks.ifPresent(WorkerThread::abandon));
     available = pipelines.available();
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
@@ -339,6 +336,16 @@ public final class Node implements AutoCloseable {
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
     return pipelines;
+  }
+
+  private static WorkerThread startLateMarks(NodeContext context, JobVersionPipelines pipelines) {
+    return context.start(
+        "late-marks",
+        new LateMarkTask(
+            context,
+            () -> pipelines.shards(MergerReplicas::shards),
+            () -> pipelines.shards(MergerReplicas::publishing),
+            () -> pipelines.shards(MergerReplicas::mergingLongWindows)));
   }
 
   /** Has its status say which budgets its gateway cannot judge. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.gateway.Gateway;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -102,14 +106,36 @@ class LateMarkIT {
       site.createInput(1, "LogAppendTime");
       // Its first window is far off, so the node has no results of its own to write receipts for.
       site.startNode("--start", Instant.now().plusSeconds(3600));
-      try (Admin admin = kafka.admin()) {
-        await()
-            .atMost(Site.PATIENCE)
-            .until(() -> admin.listTopics().names().get().contains(site.topics().results()));
-      }
+      awaitResultsTopic(site);
       long offset = publish(writer, site.topics(), 0, Site.PATIENCE.toMillis());
 
       awaitWritten(site, offset, RecordKind.RECEIPT::isOf);
+    }
+  }
+
+  /** Every attempt at the mark is written, and its commit never reaches the broker. */
+  @Test
+  void aNodeThatStopsWhileItWritesAMarkLeavesNoTransactionOpen() throws Exception {
+    int port = FreePorts.free();
+    try (DelayingRelay relay = new DelayingRelay(port, 0);
+        LocalKafka own = SlowConnectionsIT.withListenerAt(folder, port, relay.port()).start();
+        Site site = new Site(folder, "30s", JobFile.defaultText(), own.settings());
+        Admin admin = own.settings().admin();
+        var writer = transactional(own.settings(), site.input())) {
+      relay.stallAfter("\"kind\":\"late\"");
+      site.createInput(1, "LogAppendTime");
+      site.connectWith("--bootstrap", "127.0.0.1:" + relay.port());
+      ChildProcess node = site.startNode("--start", Instant.now().plusSeconds(3600));
+      awaitResultsTopic(site);
+      long offset = publish(writer, site.topics(), 0, -DEADLINE_MS);
+      awaitWritten(site, offset, RecordKind.LATE::isOf);
+
+      node.stop(Site.PATIENCE);
+
+      var open = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
+      assertThat(admin.listTransactions(open).all().get())
+          .as(node::output)
+          .noneMatch(each -> each.transactionalId().contains(".late."));
     }
   }
 
@@ -205,10 +231,18 @@ class LateMarkIT {
     return producer.send(record(site.topics(), "{}")).get().offset();
   }
 
+  private static void awaitResultsTopic(Site site) {
+    try (Admin admin = site.kafka().admin()) {
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> admin.listTopics().names().get().contains(site.topics().results()));
+    }
+  }
+
   /** Waits for a record from an offset on, committed or not, that passes a test. */
-  private void awaitWritten(Site site, long offset, Predicate<byte[]> wanted) {
+  private static void awaitWritten(Site site, long offset, Predicate<byte[]> wanted) {
     var partition = new TopicPartition(site.topics().results(), 0);
-    try (var consumer = kafka.consumer(Map.of("isolation.level", "read_uncommitted"))) {
+    try (var consumer = site.kafka().consumer(Map.of("isolation.level", "read_uncommitted"))) {
       consumer.assign(List.of(partition));
       consumer.seek(partition, offset);
       await()

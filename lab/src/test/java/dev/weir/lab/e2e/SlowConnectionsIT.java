@@ -19,17 +19,19 @@ class SlowConnectionsIT {
   void aNodePublishesAlthoughEachConnectionTakesLongerThanARequestMay() throws Exception {
     try (DelayingRelay relay = new DelayingRelay(port, 0)) {
       relay.slowSetup(2000);
-      assertPublishes(withListenerAt(relay.port()), relay.port());
+      assertPublishes(withListenerAt(folder, port, relay.port()), relay.port());
     }
   }
 
   @Test
   void aNodePublishesAlthoughItsBrokerAcceptsThreeConnectionsASecond() throws Exception {
     assertPublishes(
-        withListenerAt(port).set("listener.name.slow.max.connection.creation.rate", 3), port);
+        withListenerAt(folder, port, port)
+            .set("listener.name.slow.max.connection.creation.rate", 3),
+        port);
   }
 
-  private LocalKafka.Builder withListenerAt(int advertisedPort) {
+  static LocalKafka.Builder withListenerAt(Path folder, int port, int advertisedPort) {
     return LocalKafka.in(folder)
         .heap("512m")
         .configure(
