@@ -11,6 +11,7 @@ import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -87,7 +88,7 @@ class BlocksIT {
             "--duration=3",
             "--max-lag=60"));
     site.awaitWindowsPast(System.currentTimeMillis());
-    site.stopAndAwaitResults(node);
+    node.stop(Duration.ofSeconds(30));
   }
 
   private static List<String> texts(Site site, String topic) {

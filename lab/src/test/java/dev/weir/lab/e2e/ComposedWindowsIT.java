@@ -101,7 +101,7 @@ class ComposedWindowsIT {
               "--data-dir",
               folder.resolve("successor"));
       sellUntilAnotherWindow(site, producer);
-      site.stopAndAwaitResults(successor);
+      successor.stop(Duration.ofSeconds(30));
 
       assertEveryWindowIsThereOnceAndExact(site, "hopping", 2000);
       assertEveryWindowIsThereOnceAndExact(site, "timed", 4000);

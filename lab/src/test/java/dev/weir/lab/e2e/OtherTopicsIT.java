@@ -226,7 +226,7 @@ class OtherTopicsIT {
       ChildProcess ample = site.startNode();
 
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
-      site.stopAndAwaitResults(ample);
+      ample.stop(Duration.ofSeconds(30));
       site.run("replay", "--into", site.input() + "_again");
       List<String> results = records(site, site.topics().results());
       assertThat(records(site, site.input() + "_again")).isEqualTo(results);

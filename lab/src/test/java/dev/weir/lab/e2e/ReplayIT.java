@@ -74,7 +74,7 @@ class ReplayIT {
                 "--max-lag=60"));
         windows = site.awaitWindowsPast(System.currentTimeMillis());
       }
-      site.stopAndAwaitResults(node);
+      node.stop(Duration.ofSeconds(30));
       List<String> original = records(site, site.topics().results());
       try (Admin admin = site.kafka().admin()) {
         admin.deleteTopics(List.of(site.topics().results(), site.topics().partials())).all().get();

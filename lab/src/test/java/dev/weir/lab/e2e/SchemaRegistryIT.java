@@ -112,7 +112,7 @@ class SchemaRegistryIT {
           .atMost(Site.PATIENCE)
           .untilAsserted(() -> assertThat(totalOf(site, "z")).isEqualTo(60));
 
-      site.stopAndAwaitResults(node);
+      node.stop(Duration.ofSeconds(30));
       registry.forget(1);
       site.run("replay", "--into", site.input() + "_again");
       assertThat(records(site, site.input() + "_again"))

@@ -1,7 +1,6 @@
 package dev.weir.lab.e2e;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -32,11 +31,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -254,39 +250,6 @@ final class Site implements AutoCloseable {
       lastResults = List.copyOf(results);
     }
     return results;
-  }
-
-  /**
-   * Stops the last node, and waits until all that it committed can be read. A late mark that it was
-   * writing hides later results until Kafka aborts that transaction.
-   */
-  void stopAndAwaitResults(ChildProcess node) {
-    node.stop(Duration.ofSeconds(30));
-    try (Admin admin = kafka.admin()) {
-      await()
-          .atMost(PATIENCE)
-          .until(
-              () ->
-                  resultEnds(admin, IsolationLevel.READ_COMMITTED)
-                      .equals(resultEnds(admin, IsolationLevel.READ_UNCOMMITTED)));
-    }
-  }
-
-  private Map<TopicPartition, Long> resultEnds(Admin admin, IsolationLevel isolation)
-      throws ExecutionException, InterruptedException {
-    String topic = topics().results();
-    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
-    for (var each :
-        admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions()) {
-      asked.put(new TopicPartition(topic, each.partition()), OffsetSpec.latest());
-    }
-    return admin
-        .listOffsets(asked, new ListOffsetsOptions(isolation))
-        .all()
-        .get()
-        .entrySet()
-        .stream()
-        .collect(toMap(Map.Entry::getKey, end -> end.getValue().offset()));
   }
 
   /** Waits until the windows published so far pass a test, and returns them. */
