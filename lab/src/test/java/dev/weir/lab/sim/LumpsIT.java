@@ -93,7 +93,14 @@ class LumpsIT {
 
   @Test
   void unflaggedRowsHoldThoughNearlyAllAreJustOffTarget() {
-    passes("--averages --traffic bursty-campaigns --runs 6 --windows 50 --spans 1 --read 10");
+    // At 10% read no row is unflagged, unless the rule for lucky rows breaks. At 12% some are.
+    StudyRun run =
+        passes(
+            "--averages --traffic bursty-campaigns --runs 6 --windows 50 --spans 1 --read 10,12");
+
+    assertThat(run.output())
+        .as("a thousand unflagged sums were judged")
+        .containsPattern("\\| 12 +\\| unflagged rows, spend +\\| \\d{4}");
   }
 
   @Test
@@ -116,8 +123,9 @@ class LumpsIT {
     passes(FIRST_WINDOWS + "--percentiles --traffic four-slow-hosts");
   }
 
-  private static void passes(String arguments) {
+  private static StudyRun passes(String arguments) {
     StudyRun run = StudyRun.of("lumps " + arguments);
     assertThat(run.exit()).as("%s", run).isZero();
+    return run;
   }
 }
