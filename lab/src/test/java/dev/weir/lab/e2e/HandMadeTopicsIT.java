@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Topics that nodes did not create: an operator's, a copy, or another program's. */
 class HandMadeTopicsIT {
@@ -151,6 +152,25 @@ class HandMadeTopicsIT {
 
     assertThat(gateway.awaitExit(Site.PATIENCE)).isNotZero();
     assertThat(gateway.output()).contains("take over " + topics.quarterHours());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-5, nodes write to a topic that replaces theirs until they next look",
+      withExceptions = AssertionError.class)
+  void aRunningNodeAddsNothingToIt() throws Exception {
+    ChildProcess node = startJob();
+    node.signal("STOP");
+    admin.deleteTopics(List.of(topics.status())).all().get();
+    create(topics.status(), Map.of());
+    node.signal("CONT");
+    site.awaitWindowsPast(System.currentTimeMillis() + 5 * Site.WINDOW_MS);
+    writeAnOrder(topics.status());
+    node.stop(Site.PATIENCE);
+
+    try (var reader = new TopicReader(site.kafka())) {
+      assertThat(reader.end(new TopicPartition(topics.status(), 0))).isOne();
+    }
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows by arrival whose cuts were not the log's end at their boundaries. */
 class UncertainCutsIT {
@@ -171,6 +172,25 @@ class UncertainCutsIT {
       assertThat(site.awaitWindowsPast(missedMs)).allMatch(window -> window.reasons().isEmpty());
       assertThat(site.run("recount", "--from", firstMs + Site.WINDOW_MS, "--to", missedMs))
           .contains("\"eu\",10,10,");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: J-31, timestamps from before a job's first start are believed",
+      withExceptions = AssertionError.class)
+  void oldStampsBeforeAJobsFirstStartGiveNoExactZero() throws Exception {
+    try (Site site = new Site(folder, "30s");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      long sentMs = nextBoundaryMs();
+      Wait.untilTime(sentMs);
+      send(producer, site, 100, sentMs - 60_000);
+      Wait.untilTime(nextBoundaryMs() + Site.WINDOW_MS);
+      site.startNode("--start", sentMs);
+      site.awaitBacklogAndWindowsPast(sentMs);
+
+      assertHasRoomFor(100, site, sentMs);
     }
   }
 

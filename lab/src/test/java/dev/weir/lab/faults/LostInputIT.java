@@ -45,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Brokers lose events or stamp them too early. The truth is what the producer was told. */
 class LostInputIT {
@@ -169,6 +170,23 @@ class LostInputIT {
     clock.shift(0);
     node.start();
     assertStragglersShow(stoppedMs - WINDOW_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: KNOWN-5, events that are stamped inside a final window are in no result",
+      withExceptions = AssertionError.class)
+  void everyEventIsInAResultThoughItsBrokersClockSteppedBack() throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    start(List.of(0, 1), true, 0);
+    long firstMs = send(0, 400);
+    awaitExactWindowAfter(firstMs + 3 * WINDOW_MS);
+    sendStampedAbout(firstMs - WINDOW_MS);
+    awaitExactWindowAfter(System.currentTimeMillis() + WINDOW_MS);
+
+    assertThat(results.values().stream().mapToLong(each -> each.path("events").asLong()).sum())
+        .isEqualTo(acknowledged);
   }
 
   @Test
