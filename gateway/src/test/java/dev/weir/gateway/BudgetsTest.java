@@ -147,11 +147,12 @@ class BudgetsTest {
       JsonNode rows = job.served.get(DAILY).json().get("rows");
       for (JsonNode total :
           job.served.get(Served.PACING + "totals?last=today&by=campaign_id").json().get("rows")) {
-        for (JsonNode row : rows) {
-          if (row.get("group").equals(total.get("group"))) {
-            assertThat(row.get("spent")).isEqualTo(total.at("/measures/spend"));
-            assertThat(row.get("pace")).isEqualTo(total.at("/pace/spend"));
-          }
+        if (!total.at("/group/campaign_id").asText().equals("b")) { // It has no budget.
+          assertThat(rows)
+              .filteredOn(row -> row.get("group").equals(total.get("group")))
+              .singleElement()
+              .returns(total.at("/measures/spend"), row -> row.get("spent"))
+              .returns(total.at("/pace/spend"), row -> row.get("pace"));
         }
       }
       // The total of one campaign hides what it would say of others, as a limited token's row does.

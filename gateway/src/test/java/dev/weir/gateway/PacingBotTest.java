@@ -7,12 +7,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.weir.gateway.health.SilentSource;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +160,31 @@ class PacingBotTest {
     job.spend(2, 3, "c1", 3440);
 
     awaitLine("c1 BID 35%"); // 6,500 is left, and a fivefold surge would spend 18,633 in 65 s.
+  }
+
+  @Test
+  void itAsksAgainAfterA429() throws IOException {
+    job.put("c1", 1000);
+    AtomicInteger requests = new AtomicInteger();
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String target = job.served.gateway.url() + exchange.getRequestURI();
+            exchange.getResponseHeaders().add("Location", target);
+            exchange.sendResponseHeaders(requests.incrementAndGet() <= 2 ? 429 : 307, -1);
+          }
+        });
+    proxy.start();
+    try {
+      start("http://127.0.0.1:" + proxy.getAddress().getPort(), "daily");
+
+      assertThat(says.readLine()).isEqualTo("c1 BID 100%");
+      assertThat(bot.errorReader(UTF_8).readLine()).contains("429");
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   @Test

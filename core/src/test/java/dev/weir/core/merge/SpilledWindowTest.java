@@ -136,7 +136,10 @@ class SpilledWindowTest {
   }
 
   private static Set<Result.Row> rowsOf(Merger.Draft draft) {
-    return Set.copyOf(draft.result().answers().get(0).rows());
+    List<Result.Row> rows = draft.result().answers().get(0).rows();
+    Set<Result.Row> distinct = Set.copyOf(rows);
+    assertThat(distinct).hasSameSizeAs(rows);
+    return distinct;
   }
 
   private final class Spool implements SumsSpool {

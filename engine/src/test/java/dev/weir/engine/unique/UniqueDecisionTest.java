@@ -19,7 +19,7 @@ class UniqueDecisionTest {
     var positions =
         LanePositions.START
             .with(CLICKS, new Position(40, OWED))
-            .with(WINS, new Position(70, SecondReadings.NONE));
+            .with(WINS, new Position(70, OWED.plus(new Run(30, 40, 10, true))));
     var outcome = new UniqueDecision.Outcome(true, Optional.empty(), true, 9, 2, 0);
     var decision = new UniqueDecision(60, 70, List.of(outcome), Optional.of(WINS), positions);
 

@@ -55,6 +55,17 @@ class ExactMendingTest {
     assertWholeBy(CLOSE_MS + 30_000, 3);
   }
 
+  @Test
+  void gapsInTwentyWindowsInARowAreEachMendedWithinThreeSeconds() {
+    for (int window = 1; window <= 20; window++) {
+      cluster.runUntil(window * CLOSE_MS - 100);
+      cluster.partialsToCorrupt = 1;
+
+      assertWholeBy(window * CLOSE_MS + 3000, window);
+    }
+    assertThat(cluster.witness().marks()).containsEntry(ExercisedEdgeCase.PARTIAL_CORRUPT, 20L);
+  }
+
   private void assertWholeBy(long ms, int windows) {
     cluster.runUntil(ms);
     var report = cluster.witness().report(windows);

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers of a long tail must skip nothing in a window that they could have read whole. */
 class LongTailReadingTest {
@@ -96,6 +99,18 @@ class LongTailReadingTest {
     cluster.runUntil(4 * WINDOW_MS + 2000);
 
     assertThat(cluster.witness().intake(3).missesInput()).isFalse();
+    assertThat(skipped(cluster)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void soDoesOneWhoseHostTakesHalfOfItsCpuAroundTheClose(long seed) {
+    SimulatedCluster cluster = cluster(1, 0.8, WINDOW_MS, SLOW_CLOSE);
+    cluster.runUntil(3 * WINDOW_MS - 800);
+    cluster.stealFrom(0, 0.55, 3 * WINDOW_MS + 1500, new SplittableRandom(seed));
+    cluster.runUntil(4 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().intake(2).missesInput()).isFalse();
     assertThat(skipped(cluster)).isZero();
   }
 

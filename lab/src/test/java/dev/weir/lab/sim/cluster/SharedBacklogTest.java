@@ -87,11 +87,16 @@ class SharedBacklogTest {
   }
 
   @Test
+  void soDoHelpersThatLoseNearlyAllOfItJustAfterTheClose() {
+    assertNothingIsMissingIfHelpersNearlyStop(-150);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Known issue: J-57, readers that nearly stop at a close leave its end unread",
       withExceptions = AssertionError.class)
-  void soDoHelpersThatLoseNearlyAllOfIt() {
-    for (long beforeCloseMs : new long[] {450, 250, 50, -150}) {
+  void soDoHelpersThatLoseNearlyAllOfItJustBefore() {
+    for (long beforeCloseMs : new long[] {450, 250, 50}) {
       assertNothingIsMissingIfHelpersNearlyStop(beforeCloseMs);
     }
   }

@@ -43,10 +43,9 @@ class SlowReplicationTest {
     struck.replicateAt(1.3 * need);
     struck.runUntil(END_MS);
 
-    for (int w = 0; w <= THIRD_AFTER; w++)
-      assertThat(struck.witness().intake(4).delayMs())
-          .as("the slowdown was felt")
-          .isGreaterThan(struck.witness().intake(2).delayMs());
+    assertThat(struck.witness().intake(4).delayMs())
+        .as("the slowdown was felt")
+        .isGreaterThan(struck.witness().intake(2).delayMs());
     var third = struck.witness().intake(THIRD_AFTER);
     assertThat(third.delayMs()).isLessThan(1000L * DEADLINE_S);
     assertThat(third.missesInput()).isFalse();
