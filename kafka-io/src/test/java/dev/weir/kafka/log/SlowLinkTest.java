@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fetches on a simulated clock, over a link on which responses queue one behind another. */
 class SlowLinkTest {
@@ -208,6 +209,23 @@ class SlowLinkTest {
     gate.arrived(first, slowed, nowMs);
 
     assertThat(admit().orElseThrow() / bytesPerMs).isLessThan(200);
+  }
+
+  /** A commit waits behind that queue, and so do heartbeats. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: AUDIT-10, results are late on a link that slows suddenly",
+      withExceptions = AssertionError.class)
+  void aLinkThatSlowsSuddenlyQueuesLessThanADeadline() {
+    gate.answeredIn(roundTripMs);
+    List<Connection> connections = IntStream.range(0, 4).mapToObj(Connection::new).toList();
+    bytesPerMs = 100_000;
+    run(connections, 1000);
+
+    bytesPerMs = 87;
+    run(connections, 30_000);
+
+    assertThat(longestQueueMs).isLessThan(2000);
   }
 
   /** What each connection carries in half a minute, once the first large responses are through. */

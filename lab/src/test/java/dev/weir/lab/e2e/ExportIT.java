@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.batch.TopicCodecs;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportIT {
 
@@ -99,6 +101,23 @@ class ExportIT {
                       .filteredOn(row -> row.get("campaign_id").asText().equals("dropped"))
                       .extracting(row -> row.get("source").asText())
                       .containsExactly("correction", "superseded"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: OTHERS-10, exports and alerts are in LZ4 whatever results_codec says",
+      withExceptions = AssertionError.class)
+  void aClientWithoutLz4CanReadTheExportOfAJobWhoseResultsAreInGzip() throws Exception {
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + "\nresults_codec: gzip\n")) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode("--roles=reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      export(site);
+      await().atMost(Site.PATIENCE).until(() -> !rows(site).isEmpty());
+
+      assertThat(TopicCodecs.of(site.kafka(), site.topics().namespace() + ".rows.pacing"))
+          .isSubsetOf("gzip", "none");
     }
   }
 
