@@ -5,13 +5,12 @@
 
 | Id | Symptom | Test |
 |---|---|---|
-| OTHERS-6 | An outage of the identity provider ends every node | None yet |
-| OTHERS-10 | Alerts, exports and late marks ignore `results_codec` | None yet |
-| K-26 | A node that stops can leave a late mark's transaction open | None yet |
-| AUDIT-10 | [Results are late](kafka/slow-fetch.md) on a link that slows | None yet |
-| J-37, J-47 | A frozen broker holds composed windows, and some late windows were never traced | None yet |
-| J-40, J-41 | A large `HOP` is late, and so are windows when a reader joins | None yet |
-| QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s | None yet |
+| OTHERS-6 | An outage of the identity provider ends every node | `ProviderOutageTest`, at a start |
+| OTHERS-10 | Alerts, exports and late marks ignore `results_codec` | `ExportIT` |
+| AUDIT-10 | [Results are late](kafka/slow-fetch.md) on a link that slows | `SlowLinkTest` |
+| KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
+| J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
+| J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
@@ -52,6 +51,11 @@ These are open too, and have no such test. Most show only at full size, or as a 
 |---|---|
 | J-34, K-24, K-34 | [The large load is late](../runs/full-size-after-the-tail.md), and light skipping takes most spend off its target |
 | K-23 | [A thousand nodes collapse](../runs/a-thousand-nodes.md). Not run since [slow requests are kept](../decisions/slow-requests.md) |
+| J-37 | A frozen broker [held composed windows](../experiments/failures/composers-coordinator.md) for 20 s. No freeze is known to bring it on: in 11 simulated ones, they came within 0.3 s of the broker's return |
+| J-47 | Some windows were late, and were never traced. In 42 simulated kills and freezes of a node near a close, the slowest result took 0.75 s |
+| J-40 | A large `HOP` is late if its panes skipped. That is CPU time, and the simulator's composer takes none |
+| J-41 | With a million groups, windows are late when a reader joins. In four simulated joins of a cold reader, with 6,000 campaigns, none skipped or was late |
+| QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s. The cuts are right and only slow, and the simulator has no cutters |
 | K-25 | One node does all the work of `unique` and low priority |
 | K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
 | K-28 | Every start parses every version |
@@ -61,5 +65,5 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md) |
 | K-21 | All roles share one principal |
 | K-3 | A limit that is changed while no gateway runs [is dated by its stamp](gateway/alerts-by-the-wrong-limit.md) |
-| KNOWN-5, J-25, J-31, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
+| J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
 | DASHBOARD-1 | Budgets' figures on the dashboard mislead |

@@ -23,7 +23,7 @@ Those few runs were on crowded cores, so a rise of a fifth is neither shown nor 
 
 ## Next
 
-- A node that stops should abort a late mark's open transaction. Until Kafka does, after 15 s or more, later results are hidden.
+- A node that stops should abort a late mark's open transaction. Until Kafka does, after 15 s or more, later results are hidden. It [now does](../bugs/publishing/late-mark-left-open.md).
 - On overloaded cores, `SourcesIT.aSourceIsAddedToARunningJobAndItsLossFlagsOnlyWhatItFeeds` failed once in another way. No node saw
   a cut at an end of its bill, so the bill was rightly refused. The test is unchanged, since accepting that would make it weaker.
 - `times.json` gives `DisturbanceStudiesIT` 40 s, since `@BeforeAll` is not timed. It needs about 1,500 s of CPU, at the lowest
