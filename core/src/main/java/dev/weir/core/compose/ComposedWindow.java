@@ -125,7 +125,7 @@ public record ComposedWindow(
 
   /** For a window of exact and recounted panes, why it is not exact after all. */
   public Optional<UnrecountableReason> unrecountable() {
-    if (obstacle.isPresent() || RecountResultBuilder.isExact(answer())) {
+    if (obstacle.isPresent() || RecountResultBuilder.isWhole(answer())) {
       return obstacle;
     }
     boolean isCounted = result.eventsMissing().isPresent();

@@ -67,6 +67,11 @@ public record Bound(
     return Double.compare(low, high) == 0;
   }
 
+  /** Whether it is no wider than a ratio of two sums that were too large to add exactly. */
+  public boolean isWithinRounding() {
+    return isWithin(4 * ROUNDING);
+  }
+
   /** Whether neither arm is wider than a share of the estimate. */
   public boolean isWithin(double target) {
     return isExact() || arm() <= target * Math.abs(estimate);

@@ -32,12 +32,12 @@ public final class RecountAssembler {
   }
 
   /**
-   * An answer that is not {@linkplain RecountResultBuilder#isExact exact} was too large to hold. If
+   * An answer that is not {@linkplain RecountResultBuilder#isWhole whole} was too large to hold. If
    * it is a plain query's, {@link #forEachShare} may still give it.
    */
   public record Recount(Result result, LargestEventsReport largest) {}
 
-  /** A share that is still not exact has a name or a sum that no room would help. */
+  /** A share that is still not whole has a name that no room would help. */
   private static final int MOST_SHARES = 4096;
 
   /** In the row and in its JSON, where a control character takes six. */
@@ -79,7 +79,7 @@ public final class RecountAssembler {
     List<Result.Answer> answers = new ArrayList<>(whole.result().answers());
     for (int query = 0; query < answers.size(); query++) {
       Result.Answer answer = answers.get(query);
-      if (answer.query().composition().isPresent() && !RecountResultBuilder.isExact(answer)) {
+      if (answer.query().composition().isPresent() && !RecountResultBuilder.isWhole(answer)) {
         answers.set(query, joinedShares(query).orElse(answer));
       }
     }
@@ -131,7 +131,7 @@ public final class RecountAssembler {
     Result.Answer answer = result(sums).answers().get(query);
     if (hasGap) {
       return Outcome.STOPPED;
-    } else if (RecountResultBuilder.isExact(answer)) {
+    } else if (RecountResultBuilder.isWhole(answer)) {
       return receiver.test(answer) ? Outcome.TAKEN : Outcome.STOPPED;
     }
     return compiled.outputs().get(query).breakdown() && sums.isMostlyLabels()

@@ -10,6 +10,8 @@ import dev.weir.core.merge.ResultRows;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.List;
+import java.util.function.IntPredicate;
+import dev.weir.core.aggregate.SketchBounds;
 import java.util.stream.IntStream;
 
 /** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
@@ -45,16 +47,34 @@ public final class RecountResultBuilder {
     return ResultBuilder.recount(compiled, windowMs, shard, sums);
   }
 
-  /** False if something did not fit: a group, a name or a sum. A sketch may be off target. */
+  /** Whether reading its events again could change nothing. A sketch may be off target. */
   public static boolean isExact(Result.Answer answer) {
+    return lacksNothing(answer, row -> false);
+  }
+
+  /**
+   * For an answer that has every event: false if a group or a name did not fit. A value past 2^53 is
+   * as exact as it can be, though its bound allows for rounding.
+   */
+  public static boolean isWhole(Result.Answer answer) {
+    return lacksNothing(
+        answer,
+        row ->
+            answer.rows().get(row).measures().stream()
+                .allMatch(bound -> SketchBounds.isSettled(bound) || bound.isWithinRounding()));
+  }
+
+  private static boolean lacksNothing(Result.Answer answer, IntPredicate isOnlyRounded) {
     List<Result.Row> rows = answer.rows();
-    boolean isSketched = !rows.isEmpty() && basisOf(rows, 0) == Result.Basis.SKETCHED;
+    boolean isSketched =
+        !rows.isEmpty() && (answer.query().hasSketches() || basisOf(rows, 0) == Result.Basis.SKETCHED);
     return answer.reasons().stream()
             .allMatch(
                 reason ->
                     reason == Result.Reason.INVALID_INPUT
                         || (isSketched && reason == Result.Reason.ACCURACY))
-        && IntStream.range(0, rows.size()).allMatch(row -> basisOf(rows, row).isSettled())
+        && IntStream.range(0, rows.size())
+            .allMatch(row -> basisOf(rows, row).isSettled() || isOnlyRounded.test(row))
         && answer.unlisted().values().stream().allMatch(most -> most.together() == 0);
   }
 

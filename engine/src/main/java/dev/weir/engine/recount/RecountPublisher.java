@@ -12,6 +12,7 @@ import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.SchemaMiss;
+import dev.weir.core.recount.SecondReading;
 import dev.weir.core.recount.ThinWindows;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.NodeContext;
@@ -391,25 +392,26 @@ final class RecountPublisher implements AutoCloseable {
 
   /**
    * Writes every shard's recount of a window, and the backlog without it, all or nothing. Of a
-   * reopened window it writes no pane, and a correction in the place of a second recount.
-   *
-   * @param hasObstacle if so, a window that lacks stragglers gets a correction in any case, since
-   *     an export would go on believing its result after a recount that was given up
+   * reopened window it writes no pane. {@link SecondReading} says where the rest goes.
    */
   void publish(
       long windowMs, List<ShardRecount> ofShards, boolean hasObstacle, JobTopicRangeReader reader) {
     long endMs = windowMs + jobAt(windowMs).windowLengthMs();
     boolean isReopened = backlog.wasSettled(windowMs);
-    boolean isRecount =
-        jobAt(windowMs).recounts() != Job.Recounts.OFF
-            && !(isReopened
-                && (hasObstacle || reader.isRecounted(context.history().get(), windowMs)));
+    var kind =
+        SecondReading.of(
+            jobAt(windowMs).recounts(),
+            isReopened,
+            () -> reader.isRecounted(context.history().get(), windowMs),
+            hasObstacle,
+            notices.stragglers(endMs) > 0);
     List<Records> corrections = List.of();
-    if (hasObstacle && notices.stragglers(endMs) > 0) {
+    if (kind.isCorrection()) {
       var mended = new MendedWindows(reader, endMs);
-      corrections = ofShards.stream().map(each -> unlessMended(each.recounts(), mended)).toList();
-    } else if (!hasObstacle && !isRecount) {
-      corrections = ofShards.stream().map(ShardRecount::recounts).toList();
+      corrections =
+          ofShards.stream()
+              .map(each -> hasObstacle ? unlessMended(each.recounts(), mended) : each.recounts())
+              .toList();
     }
     writer.begin();
     JobManifest version = context.history().get().at(windowMs);
@@ -422,7 +424,7 @@ final class RecountPublisher implements AutoCloseable {
       if (!isReopened) {
         sendPane(ofShards.get(shard).pane(), shard, version);
       }
-      if (isRecount) {
+      if (kind.isRecount()) {
         var sent = sendAll(ofShards.get(shard).recounts(), topics.recounts(), shard, version);
         first = first == null ? sent : first;
       }

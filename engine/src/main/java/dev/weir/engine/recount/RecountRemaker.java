@@ -116,7 +116,7 @@ public final class RecountRemaker {
     Result all = read.result(window.startMs(), window.shard());
     return all.answers().stream()
         .filter(answer -> answer.query().name().equals(window.query()))
-        .filter(RecountResultBuilder::isExact)
+        .filter(RecountResultBuilder::isWhole)
         .findAny()
         .map(
             own ->

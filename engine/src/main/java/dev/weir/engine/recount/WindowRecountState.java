@@ -326,7 +326,7 @@ final class WindowRecountState {
       if (answer.query().composition().isEmpty()) {
         records.add(recordsOf(query, result, assembler, spool));
       } else {
-        anyTooLarge |= !RecountResultBuilder.isExact(answer);
+        anyTooLarge |= !RecountResultBuilder.isWhole(answer);
       }
     }
     stragglersBefore = stragglers.before();
@@ -352,7 +352,7 @@ final class WindowRecountState {
     }
     var spooled = new SpooledAnswer(compiled.job(), partialsFrom.length, result, spool);
     boolean isWhole =
-        RecountResultBuilder.isExact(answer)
+        RecountResultBuilder.isWhole(answer)
             ? spooled.add(answer)
             : assembler.forEachShare(query, part -> !adding.isUp() && spooled.add(part));
     anyTooLarge |= !isWhole;

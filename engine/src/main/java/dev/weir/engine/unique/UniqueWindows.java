@@ -195,7 +195,7 @@ public final class UniqueWindows implements AutoCloseable {
             .inPartsOf(RowPacer.FIRST_ROWS);
     Result.Answer whole = result.answers().get(index);
     boolean fits =
-        RecountResultBuilder.isExact(whole)
+        RecountResultBuilder.isWhole(whole)
             ? spooled.add(whole)
             : assembler.forEachShare(index, spooled::add);
     if (!fits) {

@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows with more groups, or longer names, than a live result has rows for. */
@@ -61,8 +63,8 @@ class LargeRecountTest {
 
     @Override
     public byte[] value() {
-      return "{\"campaign\":\"%s\",\"region\":\"eu\",\"site\":\"%s\",\"cost\":3}"
-          .formatted(campaign, site)
+      return "{\"campaign\":\"%s\",\"region\":\"eu\",\"site\":\"%s\",\"cost\":3,\"id\":%d}"
+          .formatted(campaign, site, (1L << 60) + 1)
           .getBytes(UTF_8);
     }
   }
@@ -293,6 +295,37 @@ class LargeRecountTest {
     scan(0, List.of(new Ad("c", "s"), new Ad("x".repeat(1_100_000), "s")));
 
     assertThat(RecountResultBuilder.isExact(recount(1000, this::handOver).get(0))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MAX(id)", "MIN(id)", "SUM(id)", "AVG(id)"})
+  void aValueThatADoubleMustRoundCostsNoOtherValueItsRecount(String rounded) {
+    Job job =
+        JobFile.parse(
+            """
+            topic: ads
+            fields:
+              campaign: {type: text}
+              cost: {type: integer, min: 0, max: 10}
+              id: {type: integer, min: 0}
+            queries:
+              q:
+                sql: SELECT campaign, SUM(cost) AS spend, %s AS large FROM ads GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign
+            """
+                .formatted(rounded));
+    scanned = RecountResultBuilder.compiled(job, job.queries());
+    scan(0, List.of(new Ad("c", "s"), new Ad("d", "s")));
+    var assembler = new RecountAssembler(scanned, 0, 0, 1000, this::handOver);
+    List<Result.Row> rows = new ArrayList<>();
+
+    assertThat(assembler.forEachShare(0, part -> rows.addAll(part.rows()))).isTrue();
+
+    assertThat(rows).hasSize(2);
+    for (Result.Row row : rows) {
+      assertThat(row.measures().get(0).low()).isEqualTo(row.measures().get(0).high()).isEqualTo(3);
+      assertThat(row.measures().get(1).low()).isLessThan(0x1p60);
+      assertThat(row.measures().get(1).high()).isGreaterThan(0x1p60);
+    }
   }
 
   private static List<Ad> campaigns(int count) {

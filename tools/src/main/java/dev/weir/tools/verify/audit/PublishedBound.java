@@ -8,6 +8,11 @@ public record PublishedBound(double estimate, double low, double high) {
     return low == high || (Double.isNaN(estimate) && Double.isNaN(low) && Double.isNaN(high));
   }
 
+  /** Whether it is exact, or no wider than a ratio of two sums that doubles have rounded. */
+  boolean isExactButForRounding() {
+    return arm() <= 0x1p-21;
+  }
+
   public boolean isOpen() {
     return !isExact() && (Double.isNaN(low) || Double.isNaN(high));
   }

@@ -73,7 +73,7 @@ final class RecountAudit {
     return shard.rows.stream()
             .filter(row -> row.basis() != Basis.SKETCHED)
             .flatMap(row -> row.measures().stream())
-            .allMatch(PublishedBound::isExact)
+            .allMatch(PublishedBound::isExactButForRounding)
         && shard.rows.stream().noneMatch(ParsedResultRecord.Row::uncertain)
         && shard.closings.stream()
             .allMatch(
