@@ -12,6 +12,8 @@ If the window is now lost or in doubt, it forgets what it read. Asking again wit
 
 The publisher also took "the watch has not looked", as after a pause, for a doubt over all time. It now waits. A second reading that meets a doubt is put off, where it used to be given up for good.
 
+The recount coordinator did ask again, but had that race. It now waits in the same way before it publishes a window that missed input (`WindowRecountState.verdict`). That race was only reasoned, and has no test of its own.
+
 **Cost.** The watch looks five times a second, so such a result comes up to 0.2 s later, less the time to build it.
 
 **Test.** `LowPriorityTroubleIT.aWindowIsNotExactIfItsReadingWaitedForABrokerThatMayHaveLostEvents`.

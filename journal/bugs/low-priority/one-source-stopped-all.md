@@ -9,6 +9,9 @@
 **Fix.** Queries that read the same sources and followed tables form a [lane](../../decisions/lanes.md), with its own thread and position. A topic that the controller does not know gives its own queries `input_lost`.
 A lane heeds only its own sources' doubts. It also goes on if the record that a version is finished was lost, which used to stop it until a restart (by a reading of the code).
 
+The test's log showed that a deleted source also stopped every ordinary recount, since the coordinator describes all topics. It now takes such a topic for one that was replaced, which costs only its own queries their recounts.
+Decoders of a job with one source waited for all its followed tables, and now only for those that their own queries join.
+
 **Cost.** A version's lanes share the heap for ids and sums equally. A change of their number makes each read `within` again.
 
 **Tests.** `LowPriorityTroubleIT.anOpenTransactionOrADeletedTopicHoldsUpOnlyTheQueriesThatReadIt`, and `UniqueDecisionTest` for what earlier releases stored.

@@ -20,14 +20,17 @@ public record InputGaps(Set<InputLoss> losses, List<InputDoubt> doubts) {
 
   /** Whether a published window's recount must wait. No acceptance can help one that is lost. */
   public boolean awaitsAcceptance(long startMs, long endMs) {
-    return isInDoubt(startMs, endMs)
-        && losses.stream().noneMatch(loss -> loss.touches(startMs, endMs, true));
+    return isInDoubt(startMs, endMs) && !isLostOfPublished(startMs, endMs);
   }
 
   /** Whether a published window's input is lost or in doubt. */
   public boolean spoils(long startMs, long endMs) {
-    return isInDoubt(startMs, endMs)
-        || losses.stream().anyMatch(loss -> loss.touches(startMs, endMs, true));
+    return isInDoubt(startMs, endMs) || isLostOfPublished(startMs, endMs);
+  }
+
+  /** Whether a published window may have had lost events that its own offsets do not show. */
+  public boolean isLostOfPublished(long startMs, long endMs) {
+    return losses.stream().anyMatch(loss -> loss.touches(startMs, endMs, true));
   }
 
   public boolean isInDoubt(long startMs, long endMs) {

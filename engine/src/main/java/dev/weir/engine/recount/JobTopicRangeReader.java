@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -54,9 +55,13 @@ public final class JobTopicRangeReader implements AutoCloseable {
   /** A decision is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 15_000;
 
+  /** In place of the id of a topic that does not exist. */
+  private static final String DELETED = "deleted";
+
   private final KafkaSettings kafka;
   private final Admin admin;
   private final long sources;
+  private final boolean allowsDeleted;
   private final OlderEndSearch olderEnds = new OlderEndSearch(this);
 
   public JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
@@ -65,13 +70,27 @@ public final class JobTopicRangeReader implements AutoCloseable {
 
   /** One to which only a set of the job's sources matter. */
   public JobTopicRangeReader(KafkaSettings kafka, Admin admin, long sources) {
+    this(kafka, admin, sources, false);
+  }
+
+  private JobTopicRangeReader(KafkaSettings kafka, Admin admin, long sources, boolean allowsDeleted) {
     this.sources = sources;
+    this.allowsDeleted = allowsDeleted;
     this.kafka = kafka;
     this.admin = admin;
   }
 
   JobTopicRangeReader only(long someSources) {
-    return new JobTopicRangeReader(kafka, admin, someSources);
+    return new JobTopicRangeReader(kafka, admin, someSources, allowsDeleted);
+  }
+
+  /** One that takes a source's deleted topic for one that was replaced, and does not throw. */
+  JobTopicRangeReader allowingDeleted() {
+    return new JobTopicRangeReader(kafka, admin, sources, true);
+  }
+
+  static boolean hasDeleted(PublishedOffsetRanges.Input input) {
+    return InputIds.in(input.id()).contains(DELETED);
   }
 
   long start(TopicPartition partition) {
@@ -308,9 +327,10 @@ public final class JobTopicRangeReader implements AutoCloseable {
     Map<String, Integer> partitions = new HashMap<>();
     for (int source = 0; source < ids.size(); source++) {
       if (Sources.has(sources, source)) {
-        TopicDescription topic = describe(job.topics().get(source));
-        ids.set(source, topic.topicId().toString());
-        partitions.put(topic.name(), partitionsOf(kafka, topic));
+        String name = job.topics().get(source);
+        Optional<TopicDescription> topic = allowsDeleted ? find(name) : Optional.of(describe(name));
+        ids.set(source, topic.map(its -> its.topicId().toString()).orElse(DELETED));
+        topic.ifPresent(its -> partitions.put(name, partitionsOf(kafka, its)));
       }
     }
     history.numbering().cover(partitions);
@@ -339,13 +359,16 @@ public final class JobTopicRangeReader implements AutoCloseable {
 
   /** Whether the topics of all its sources exist. */
   public boolean hasTopicsOf(Job job) {
+    return IntStream.range(0, job.sources().count())
+        .filter(source -> Sources.has(sources, source))
+        .allMatch(source -> find(job.topics().get(source)).isPresent());
+  }
+
+  private Optional<TopicDescription> find(String topic) {
     try {
-      IntStream.range(0, job.sources().count())
-          .filter(source -> Sources.has(sources, source))
-          .forEach(source -> describe(job.topics().get(source)));
-      return true;
+      return Optional.of(describe(topic));
     } catch (UnknownTopicOrPartitionException deleted) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -16,6 +16,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.SchemaMissNotes;
+import dev.weir.engine.recount.WindowRecountState.Verdict;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.time.Instant;
@@ -159,7 +160,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   }
 
   private void claim() {
-    reader = new JobTopicRangeReader(context.kafka(), context.admin());
+    reader = new JobTopicRangeReader(context.kafka(), context.admin()).allowingDeleted();
     log = new RecountPublisher(context, writer, shards);
     backlog = log.claim(reader);
     laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
@@ -185,6 +186,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (inHand.keySet().containsAll(next) || nowMs() - requestedMs >= ROUND_MS) {
       request(next);
     }
+    boolean awaitsVerdict = false;
     for (long windowMs : next) {
       WindowRecountState window = inHand.get(windowMs);
       if (window == null) {
@@ -192,12 +194,20 @@ final class RecountCoordinator implements WorkerThread.Task {
         return;
       }
       if (window.isReported()) {
-        publish(windowMs, inHand.remove(windowMs));
-        return;
+        Verdict verdict =
+            backlog.urgency(windowMs) == RecountUrgency.OPEN ? window.verdict() : Verdict.NO_LOSS;
+        if (verdict != Verdict.AWAITED) {
+          inHand.remove(windowMs);
+          if (verdict == Verdict.NO_LOSS && isReady(windowMs)) { // A doubt may just have come.
+            publish(windowMs, window);
+          }
+          return;
+        }
+        awaitsVerdict = true;
       }
     }
-    Duration wait =
-        Duration.ofMillis(corrections.isBusy() && !hasOpenWork() ? GLANCE_MS : ROUND_MS);
+    boolean isInHaste = awaitsVerdict || (corrections.isBusy() && !hasOpenWork());
+    Duration wait = Duration.ofMillis(isInHaste ? GLANCE_MS : ROUND_MS);
     for (PartitionRecountOutcome report : log.poll(wait)) {
       inHand.values().forEach(window -> window.take(report));
     }

@@ -48,6 +48,15 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class WindowRecountState {
 
+  /** What the node's watch over leaders says of input that has been read. */
+  enum Verdict {
+    AWAITED,
+    NO_LOSS,
+    READ_AGAIN
+  }
+
+  private static final long VERDICT_PATIENCE_NS = 30_000_000_000L;
+
   private final NodeContext context;
   private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
@@ -80,6 +89,7 @@ final class WindowRecountState {
   /** A later window whose result it needs, and that has none yet. */
   private OptionalLong awaitedMs = OptionalLong.empty();
 
+  private long reportedNs;
   private AddingTime adding;
   private boolean anyTooLarge;
   private long stragglersBefore;
@@ -169,7 +179,7 @@ final class WindowRecountState {
   }
 
   private boolean isWhole(PublishedOffsetRanges found) {
-    return found.has(windowMs) && found.lostWindows().isEmpty();
+    return found.has(windowMs) && found.lostWindows().isEmpty() && !JobTopicRangeReader.hasDeleted(found.input());
   }
 
   private void beginAt(int partition, long offset) {
@@ -180,7 +190,9 @@ final class WindowRecountState {
   private OptionalLong awaited(Job job) {
     OptionalLong laterMs = laterEdges.complete(known);
     boolean isSettled =
-        laterMs.isEmpty() || job.topics().stream().allMatch(topic -> isSettled(topic, job));
+        laterMs.isEmpty()
+            || obstacles.sources().filter(source -> Sources.has(obstacles.wholeSources(), source))
+                .allMatch(source -> isSettled(job.topics().get(source), job));
     return isSettled ? OptionalLong.empty() : laterMs;
   }
 
@@ -221,6 +233,7 @@ final class WindowRecountState {
   void take(PartitionRecountOutcome report) {
     if (report.requestId() == requestId && wanted.remove(report.partition()) != null) {
       spanIds.put(report.partition(), report.spanId());
+      reportedNs = System.nanoTime();
       if (report.obstacle().isPresent()) {
         int source = compiled.job().sourceOf(report.partition());
         if (source == Sources.NONE) {
@@ -236,6 +249,25 @@ final class WindowRecountState {
 
   boolean isReported() {
     return wanted.isEmpty();
+  }
+
+  /**
+   * For a window that is reported, and whose result may not have known its end. A reader may have
+   * waited for a leader that came back with fewer events, and have found it before the watch did.
+   */
+  Verdict verdict() {
+    if (spanIds.isEmpty()) {
+      return Verdict.NO_LOSS;
+    }
+    MergerReplicas replicas = live.get().replicas();
+    long sources = obstacles.wholeSources();
+    boolean hasLooked = replicas.hasComparedSince(reportedNs, sources);
+    long endMs = windowMs + compiled.job().windowLengthMs();
+    return replicas
+        .inputGaps(sources)
+        .filter(any -> hasLooked)
+        .map(gaps -> gaps.isLostOfPublished(windowMs, endMs) ? Verdict.READ_AGAIN : Verdict.NO_LOSS)
+        .orElse(System.nanoTime() - reportedNs < VERDICT_PATIENCE_NS ? Verdict.AWAITED : Verdict.READ_AGAIN);
   }
 
   /** Whether the records that it has given show the window before to be short. */

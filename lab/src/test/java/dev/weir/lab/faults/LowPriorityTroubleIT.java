@@ -65,7 +65,8 @@ class LowPriorityTroubleIT {
 
   @Test
   void anOpenTransactionOrADeletedTopicHoldsUpOnlyTheQueriesThatReadIt() throws Exception {
-    try (var job = started(1, false)) {
+    String won = "  won:\n    sql: SELECT COUNT(*) AS n FROM wins" + WINDOW + "\n";
+    try (var job = started(JOB + won, 1, false)) {
       long clickMs;
       try (var stuck =
           job.cluster
@@ -92,12 +93,13 @@ class LowPriorityTroubleIT {
                   .path("unrecountable")
                   .asText())
           .isEqualTo("input_lost");
+      assertThat(awaitExact(job, TOPICS.recounts(), "won", winMs)).isOne();
     }
   }
 
   @Test
   void aWindowIsNotExactIfItsReadingWaitedForABrokerThatMayHaveLostEvents() throws Exception {
-    try (var job = started(3, false)) {
+    try (var job = started(JOB, 3, false)) {
       awaitExact(job, TOPICS.results(), "report", send(job, CLICKS, "a", 1));
       FaultableHost broker =
           job.cluster.brokers().stream()
@@ -134,7 +136,7 @@ class LowPriorityTroubleIT {
   @Test
   void stragglersOfAnySourceCorrectEvenTheLastWindowOfARemovedQuery() throws Exception {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
-    try (var job = started(1, true)) {
+    try (var job = started(JOB, 1, true)) {
       long firstMs = send(job, WINS, "a", 1);
       job.awaitResult(firstMs + 8 * WINDOW_MS);
       job.apply(Files.writeString(folder.resolve("less.yaml"), WITHOUT_BILLING));
@@ -165,7 +167,7 @@ class LowPriorityTroubleIT {
 
   @Test
   void aWindowInDoubtIsRecountedThoughTheRecountLedgerWasDeleted() throws Exception {
-    try (var job = started(1, false).withLog(false)) {
+    try (var job = started(JOB, 1, false).withLog(false)) {
       awaitExact(job, TOPICS.results(), "billing", send(job, WINS, "a", 1));
       job.node.kill();
       long doubtMs = send(job, WINS, "b", 7);
@@ -191,7 +193,7 @@ class LowPriorityTroubleIT {
 
   @Test
   void anEventThatIsInvalidOnlyAtLowPriorityHasADeadLetter() throws Exception {
-    try (var job = started(1, false)) {
+    try (var job = started(JOB, 1, false)) {
       send(job, WINS, "a", -1);
 
       await()
@@ -206,8 +208,8 @@ class LowPriorityTroubleIT {
   }
 
   /** Clicks have one replica, which flushes nothing. */
-  private WatchedJob started(int brokers, boolean fakeClocks) throws Exception {
-    var job = new WatchedJob(folder, JOB, brokers, fakeClocks);
+  private WatchedJob started(String text, int brokers, boolean fakeClocks) throws Exception {
+    var job = new WatchedJob(folder, text, brokers, fakeClocks);
     try (Admin admin = job.cluster.kafka().admin()) {
       var settings =
           Map.of(
