@@ -91,7 +91,7 @@ public final class UniquePublisher implements WorkerThread.Task {
         context.history().get().versionsHere().forEach(this::startLanesOf);
         log.lead();
       } else {
-        log.resign();
+        log.standBy();
       }
       failures.clear();
       WorkerThread.rest(IDLE_MS);

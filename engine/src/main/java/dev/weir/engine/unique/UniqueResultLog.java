@@ -277,6 +277,12 @@ final class UniqueResultLog implements AutoCloseable {
     }
   }
 
+  /** Another node leads, and will write what this one failed to. */
+  synchronized void standBy() {
+    needsPatience = false;
+    resign();
+  }
+
   synchronized void resign() {
     positions = null;
     receipts.close();
