@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.aggregate.SketchBounds;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -11,7 +12,6 @@ import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.function.IntPredicate;
-import dev.weir.core.aggregate.SketchBounds;
 import java.util.stream.IntStream;
 
 /** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
@@ -53,8 +53,8 @@ public final class RecountResultBuilder {
   }
 
   /**
-   * For an answer that has every event: false if a group or a name did not fit. A value past 2^53 is
-   * as exact as it can be, though its bound allows for rounding.
+   * For an answer that has every event: false if a group or a name did not fit. A value past 2^53
+   * is as exact as it can be, though its bound allows for rounding.
    */
   public static boolean isWhole(Result.Answer answer) {
     return lacksNothing(
@@ -67,7 +67,8 @@ public final class RecountResultBuilder {
   private static boolean lacksNothing(Result.Answer answer, IntPredicate isOnlyRounded) {
     List<Result.Row> rows = answer.rows();
     boolean isSketched =
-        !rows.isEmpty() && (answer.query().hasSketches() || basisOf(rows, 0) == Result.Basis.SKETCHED);
+        !rows.isEmpty()
+            && (answer.query().hasSketches() || basisOf(rows, 0) == Result.Basis.SKETCHED);
     return answer.reasons().stream()
             .allMatch(
                 reason ->

@@ -73,7 +73,8 @@ public final class JobTopicRangeReader implements AutoCloseable {
     this(kafka, admin, sources, false);
   }
 
-  private JobTopicRangeReader(KafkaSettings kafka, Admin admin, long sources, boolean allowsDeleted) {
+  private JobTopicRangeReader(
+      KafkaSettings kafka, Admin admin, long sources, boolean allowsDeleted) {
     this.sources = sources;
     this.allowsDeleted = allowsDeleted;
     this.kafka = kafka;

@@ -179,7 +179,9 @@ final class WindowRecountState {
   }
 
   private boolean isWhole(PublishedOffsetRanges found) {
-    return found.has(windowMs) && found.lostWindows().isEmpty() && !JobTopicRangeReader.hasDeleted(found.input());
+    return found.has(windowMs)
+        && found.lostWindows().isEmpty()
+        && !JobTopicRangeReader.hasDeleted(found.input());
   }
 
   private void beginAt(int partition, long offset) {
@@ -191,7 +193,9 @@ final class WindowRecountState {
     OptionalLong laterMs = laterEdges.complete(known);
     boolean isSettled =
         laterMs.isEmpty()
-            || obstacles.sources().filter(source -> Sources.has(obstacles.wholeSources(), source))
+            || obstacles
+                .sources()
+                .filter(source -> Sources.has(obstacles.wholeSources(), source))
                 .allMatch(source -> isSettled(job.topics().get(source), job));
     return isSettled ? OptionalLong.empty() : laterMs;
   }
@@ -267,7 +271,10 @@ final class WindowRecountState {
         .inputGaps(sources)
         .filter(any -> hasLooked)
         .map(gaps -> gaps.isLostOfPublished(windowMs, endMs) ? Verdict.READ_AGAIN : Verdict.NO_LOSS)
-        .orElse(System.nanoTime() - reportedNs < VERDICT_PATIENCE_NS ? Verdict.AWAITED : Verdict.READ_AGAIN);
+        .orElse(
+            System.nanoTime() - reportedNs < VERDICT_PATIENCE_NS
+                ? Verdict.AWAITED
+                : Verdict.READ_AGAIN);
   }
 
   /** Whether the records that it has given show the window before to be short. */
