@@ -12,6 +12,7 @@
 | J-37, J-47 | A frozen broker holds composed windows, and some late windows were never traced | None yet |
 | J-40, J-41 | A large `HOP` is late, and so are windows when a reader joins | None yet |
 | QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s | None yet |
+| BUDGET-9 | A budget [lacks the spend of a partly composed name](gateway/budget-rows-differ-from-a-join.md) | `BudgetTotalsTest` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
@@ -40,6 +41,7 @@
 | TABLES-28 | An outage's changes to a table are dated only if they are in order or fit the heap | `TableCopierTest` |
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
+| SILENCE-1 | A new gateway [notices a silence late](gateway/silence-by-offsets.md) if producers stamp the input and send records without events | `SilenceJudgeTest` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | MOVE-7 | [A move onto a mirror that stamps anew](moves/move-onto-mirror.md) counts what it copied late twice, once that time is accepted | `MovedJobIT` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
@@ -61,4 +63,4 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-21 | All roles share one principal |
 | K-3 | A limit that is changed while no gateway runs [is dated by its stamp](gateway/alerts-by-the-wrong-limit.md) |
 | KNOWN-5, J-25, J-31, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
-| DASHBOARD-1 | Budgets' figures on the dashboard mislead |
+| DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |

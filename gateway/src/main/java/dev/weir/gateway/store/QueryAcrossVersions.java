@@ -133,7 +133,7 @@ final class QueryAcrossVersions {
 
   Optional<WindowResult> latest() {
     return versions.stream()
-        .flatMap(each -> each.latest().stream())
+        .flatMap(each -> each.latest().map(each::asBelieved).stream())
         .reduce((older, newer) -> newer);
   }
 
@@ -221,7 +221,9 @@ final class QueryAcrossVersions {
   }
 
   List<WindowResult> held(long fromMs) {
-    return versions.stream().flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream()).toList();
+    return versions.stream()
+        .flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream().map(each::asBelieved))
+        .toList();
   }
 
   /** The same as {@link #windows}, with the recount in place of each result that has one. */
@@ -275,14 +277,29 @@ final class QueryAcrossVersions {
             .map(part -> part.history.rules().subsets())
             .reduce((some, others) -> some.stream().filter(others::contains).toList())
             .orElse(List.of());
+    boolean countsItems = parts(fromMs, toMs).stream().anyMatch(part -> countsItems(part.history));
     UnusedEvents own =
         versions.stream()
-            .map(each -> each.facts().unusedFor(fromMs, toMs, untilMs))
+            .map(each -> weighed(each.facts().unusedFor(fromMs, toMs, untilMs), each, countsItems))
             .reduce(invalidAfterUpgrade(toMs), UnusedEvents::plus);
     return lateEventsOf(fromMs, toMs)
         .map(later -> own.plus(later.beyondOwn(untilMs)))
         .orElse(own)
         .judgedBy(throughout);
+  }
+
+  /** Under a WHERE, a query's own events are worked out from its sums, which are of items. */
+  private static boolean countsItems(QueryResultHistory version) {
+    return !version.job().has(JobTrait.UNWEIGHED_RECORDS)
+        || !version.job().takesEveryEvent(version.query());
+  }
+
+  /** An older version's invalid records must not be set against items as if each were one. */
+  private static UnusedEvents weighed(
+      UnusedEvents unused, QueryResultHistory version, boolean isAmongItems) {
+    return isAmongItems && version.job().has(JobTrait.UNWEIGHED_RECORDS)
+        ? unused.weighingInvalidAs(RecordLimits.of(version.job(), version.query()).mostItems())
+        : unused;
   }
 
   /**
@@ -456,7 +473,8 @@ final class QueryAcrossVersions {
         result = after(cursor, shards)) {
       cursor = cursor.with(result.shard(), result.offset());
       int number = result.jobVersion() - versions.get(0).jobVersion();
-      Optional<WindowResult> window = versions.get(number).windowOf(result);
+      QueryResultHistory version = versions.get(number);
+      Optional<WindowResult> window = version.windowOf(result).map(version::asBelieved);
       if (window.isEmpty() && result.positionMs() < loadedFromMs) {
         break;
       }
