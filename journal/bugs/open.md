@@ -11,6 +11,7 @@
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
+| BUDGET-9 | A budget [lacks the spend of a partly composed name](gateway/budget-rows-differ-from-a-join.md) | `BudgetTotalsTest` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
@@ -66,4 +67,4 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-21 | All roles share one principal |
 | K-3 | A limit that is changed while no gateway runs [is dated by its stamp](gateway/alerts-by-the-wrong-limit.md) |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
-| DASHBOARD-1 | Budgets' figures on the dashboard mislead |
+| DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |

@@ -49,7 +49,7 @@ The rest add tests or follow a signature. `results.jsonl` lost two empty rows wi
 
 | Test | Now |
 |---|---|
-| Five tests of replay | Their wait for open transactions is gone, with [its bug](../bugs/publishing/late-mark-left-open.md). Nine runs of ten passed. In the other, on starved cores, `ComposedWindowsIT` took 214 s and failed on a window flagged `late_input`, which that wait could not have changed. Its own event probably came late, but that was not traced |
+| Five tests of replay | Their wait for open transactions is gone, with [its bug](../bugs/publishing/late-mark-left-open.md). Eleven runs of twelve passed. In the other, on starved cores, `ComposedWindowsIT` took 214 s and failed on a window flagged `late_input`, which that wait could not have changed. Its own event probably came late, but that was not traced |
 | `LongTailReadingTest` | The three seeds are back beside the fixed pattern, and pass |
 | `RereadTimerTest` | `ExactMendingTest` has gaps in twenty windows in a row, and allows each 3 s. The old test allowed 60 s in all |
 | `SharedBacklogTest` (J-57) | The one moment of four that passes, 150 ms after the close, is a test of its own. **The moment that had begun to pass, 450 ms before, fails again,** as it already did at `62c35477` |
