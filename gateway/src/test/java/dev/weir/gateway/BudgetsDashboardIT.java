@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
@@ -198,6 +199,34 @@ class BudgetsDashboardIT extends BrowserFixture {
     open("#pick=idle&find=hasty&tz=UTC");
     click(".budget a");
     see(".budgets", "1 campaign", "idle");
+  }
+
+  @Test
+  void aBudgetThatIsAddedToTheJobAppearsWithoutAReload() {
+    Budgeted job = campaigns(served);
+    open("#view=budgets&tz=UTC");
+    see(".budgets", "hasty");
+
+    String monthly =
+        "  monthly: {query: pacing, measure: spend, table: campaigns, by: campaign_id,"
+            + " limit: lifetime, period: month}\n";
+    job.log.change(job.store, 1, file -> file + Budgeted.BUDGETS + monthly);
+    job.spend(1, 2, "cut", 1);
+
+    see(".title .choices", "Monthly");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Known issue: forecasts carry on a short burst for the rest of the day")
+  void aShortBurstDoesNotMakeABudgetRunOut() {
+    Budgeted job = new Budgeted(served, Log.START, file -> file);
+    job.put("steady", 10_000 * DOLLAR);
+    job.spend(0, 360, "steady", DOLLAR);
+    job.spend(360, 362, "steady", 20 * DOLLAR);
+    open("#view=budgets&tz=UTC");
+    see(".budgets", "$400.00");
+
+    assertThat(text(".budgets")).doesNotContain("Running out");
   }
 
   @Test

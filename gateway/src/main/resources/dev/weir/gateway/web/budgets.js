@@ -118,12 +118,15 @@ export async function showBudgets(root, job, params, signal) {
     return element('tr', null, cells(element(href ? 'a' : 'span', { href }, name, bar), status(row), words.figure(measure, row.spent),
       row.limit === null ? '–' : full(row.limit), shareOf(row.spent.estimate, row),
       row.left === null ? '–' : [left(row, full), worst && element('small', null, worst)],
-      runsOut(row), row.reasons.includes('spent') ? '' : shareOf(row.projected, row), since(row)));
+      runsOut(row), row.reasons.includes('spent') ? '' : shareOf(row.projected, row), row.spent.estimate !== null && since(row)));
   };
 
   async function refresh(isAskedFor) {
     const asked = { ...question };
     try {
+      // No stream tells this view of a change to the job.
+      const { budgets } = await get('job', {}, signal, true);
+      if (JSON.stringify(budgets) !== JSON.stringify(job.budgets)) return void dispatchEvent(new Event('jobchange'));
       const found = await get(path, asked, signal, true);
       if (Object.keys(asked).some(key => asked[key] !== question[key])) return;
       count = found.groups;
