@@ -217,7 +217,9 @@ class BudgetsDashboardIT extends BrowserFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "Known issue: forecasts carry on a short burst for the rest of the day")
+  @ExpectedToFail(
+      value = "Known issue: DASHBOARD-1, forecasts carry a short burst on for the rest of the day",
+      withExceptions = AssertionError.class)
   void aShortBurstDoesNotMakeABudgetRunOut() {
     Budgeted job = new Budgeted(served, Log.START, file -> file);
     job.put("steady", 10_000 * DOLLAR);
