@@ -21,8 +21,8 @@ It did not judge P3, P14, P20, P22, P23, P25 to P27, P29, P30, P33 or P51, and l
 | Across the upgrade, invalid records were set against items | Yes | [Fixed](../bugs/bills/long-records-pass-tolerance.md) |
 | A change of windows ended a dead source's silence | Not known | [Fixed](../bugs/gateway/silence-by-offsets.md) |
 | Late events after `each` is removed, or the key's layout changes | No | [Fixed](../bugs/jobs/versions-that-read-otherwise.md) |
-| A mirror's batch spans the cut, or its records repeat | Yes | See [the move onto a mirror](../bugs/moves/move-onto-mirror.md) |
-| `BST` was read as UTC | No | See [the list of open bugs](../bugs/open.md), if no entry under `bugs/sql` has it |
+| A mirror's batch spans the cut, or its records repeat | Yes | [Both](../bugs/moves/mirror-batch-across-the-cut.md) are [fixed](../bugs/moves/mirror-matched-too-early.md) |
+| `BST` was read as UTC | No | [Fixed](../bugs/sql/zone-names-that-are-shared.md) |
 | The bot ignored `lateness` | No | [Fixed](../bugs/gateway/example-bot.md) |
 | A row kept a cached spend when its other spelling's row went | Yes | [Fixed](../bugs/gateway/budget-rows-differ-from-a-join.md) |
 | A budget lacks a partly composed name | No | Open, as BUDGET-9 |
@@ -35,6 +35,7 @@ No limited token saw another group in 152 requests. An upgrade from format 6 wit
 ## The outside cases
 
 The 49 cases of wrong exact answers and false `safe`s ran once at about `ef43394de`, on busy cores. 48 held. `plain-use/sampling_stops_every_campaign` could not judge, since nothing was sampled. It held once on its own fix, and could not judge three more times.
+With each trigger left out, all 49 held, at `624913184`.
 The outside script `history/record` gives tokens to a peer over plain HTTP, which is now refused.
 
 ## Leads that nobody has tried
