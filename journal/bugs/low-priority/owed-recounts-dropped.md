@@ -8,6 +8,8 @@
 
 **Fix.** The nearest runs of a version are joined instead. The list comes from the latest copy in the ledger, the decisions or the results. Either can make it too long, so the recounts topic is asked before a window is recounted (`EarlierReadings`).
 
+The first fix joined runs after every second reading too. Reading the window between two joined runs parts them again, so by the code that would never end, and the outside case timed out twice. Now only a result that adds a run joins any.
+
 **Cost.** Each batch of second readings reads the recounts since its first window.
 
 **Tests.** `SecondReadingsTest.tooManyRunsAreJoinedWithinAVersionAndNoWindowIsDropped`, and `LowPriorityTroubleIT.aWindowInDoubtIsRecountedThoughTheRecountLedgerWasDeleted`.

@@ -61,7 +61,11 @@ final class LaneMender {
             .anyMatch(its -> !its.outcome().isComplete());
     boolean needsRecount = job.recounts() != Job.Recounts.OFF && (isUnwritten || lacksInput);
     Run own = Run.ofWindow(windowMs, windowMs + job.windowLengthMs(), false);
-    return withShortWindow(needsRecount ? owed.plus(own) : owed, windowMs, answers);
+    SecondReadings all = withShortWindow(needsRecount ? owed.plus(own) : owed, windowMs, answers);
+    // Reading the windows between two joined runs parts them, so only a new run may join any.
+    return all.runs().size() > owed.runs().size()
+        ? all.shortened(ms -> history().at(ms).jobVersion())
+        : all;
   }
 
   /** If its stragglers reach further back, that window's reading will find them before it too. */
@@ -70,8 +74,7 @@ final class LaneMender {
     boolean isShort =
         answers.stream().anyMatch(its -> its.stragglers().before() > 0)
             && shared.windows().has(beforeMs, lane);
-    return (isShort ? owed.plus(Run.ofWindow(beforeMs, windowMs, true)) : owed)
-        .shortened(ms -> history().at(ms).jobVersion());
+    return isShort ? owed.plus(Run.ofWindow(beforeMs, windowMs, true)) : owed;
   }
 
   /** Reads all the windows that are owed and in no doubt. */
