@@ -43,6 +43,7 @@
 - [Nodes that always shed finished no recounts (J-62)](bills/recounts-at-the-edge.md)
 - [Recounts and bills that never came (KNOWN-27)](bills/recounts-that-never-come.md)
 - [Turning recounts on gave open windows up as too large](bills/recounts-turned-on.md)
+- [One value past 2^53 cost its whole query the recount](bills/rounding-cost-the-recount.md)
 - [Bills and totals had rows that no event had](bills/rows-that-no-event-had.md)
 - [A bad event that WHERE rules out refused a bill (TOLERANCE-1)](bills/ruled-out-event-refuses.md)
 - [No recount came while one broker's clock was far behind (INPUT-16)](bills/slow-clock-no-recount.md)
@@ -173,6 +174,7 @@
 - [Prometheus' total was clipped by a change of the job, with no sign (ROLLUPS-7)](gateway/clipped-gauges.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](gateway/commit-order.md)
 - [A page could not end with a long name, or with a value that begins with `page.` (OTHERS-8, OTHERS-11)](gateway/cursors-of-odd-names.md)
+- [Budgets' figures on the dashboard misled (DASHBOARD-1)](gateway/dashboard-budgets.md)
 - [The days before the first rollup were never saved (ROLLUPS-4)](gateway/days-before-the-first-rollup.md)
 - [A quarter whose sums were dropped was never saved (ROLLUPS-3, STRESS-3)](gateway/dropped-sums-never-saved.md)
 - [The dashboard gave empty text the figure of null (DASHBOARD-20)](gateway/empty-group-on-the-dashboard.md)
@@ -240,6 +242,7 @@
 - [A total lost its past when a field's limits changed (ROLLUPS-8)](gateway/totals-across-a-change-of-sign.md)
 - [An upgrade lost the right totals of three kinds of query (STORED-5)](gateway/totals-lost-at-raise.md)
 - [Totals took numbers and times in groups for text](gateway/typed-group-values.md)
+- [An unverified window kept its exact values in `latest`, its gauges and streams](gateway/unverified-latest-window.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](gateway/window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](gateway/withdrawn-key.md)
 - [`last=yesterday` was always stale (ROLLUPS-10)](gateway/yesterday-stale.md)
@@ -341,6 +344,8 @@
 - [Three refusals gave advice that could not be followed](moves/advice-that-could-not-be-followed.md)
 - [A frozen node published into the job that had replaced its own (OPS-1)](moves/frozen-node-through-restore.md)
 - [After a load was killed, a node began a new, empty job (MOVE-4)](moves/load-killed-early.md)
+- [A move onto a mirror lost its first events if a batch spanned the cut](moves/mirror-batch-across-the-cut.md)
+- [A load cut a mirror too early among records that repeat](moves/mirror-matched-too-early.md)
 - [A move onto a mirror lost the events that were in flight at the save (K-12)](moves/move-onto-mirror.md)
 - [A job could not be saved before its upgrade (MOVE-6)](moves/no-backup-before-upgrade.md)
 - [A loaded job lost the rows that only its history had (MOVE-2)](moves/restore-drops-kept-rows.md)
@@ -360,6 +365,7 @@
 - [A large late result never crossed a slow link](publishing/large-batch-on-slow-link.md)
 - [A publisher that died just after a version's last commit hid the next version's results](publishing/last-receipt-left-open.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](publishing/last-windows-wait.md)
+- [A node that stopped left a late mark's transaction open (K-26)](publishing/late-mark-left-open.md)
 - [A ledger that is lost, or behind](publishing/ledger-behind.md)
 - [Damage made a losing proposal the job, and every window came twice](publishing/losing-proposal-after-damage.md)
 - [A merger blocked on its producer's metadata, and stayed ready](publishing/merger-blocked-on-metadata.md)
@@ -472,6 +478,7 @@
 - [Accepted SQL made valid events invalid (QUERY-4)](sql/valid-events-invalid.md)
 - [A view with a source's name was ignored, or seen too early (VALUES-2)](sql/view-scopes.md)
 - [7 / 2 was 3.5 beside an aggregate, and 3 inside it (VALUES-19)](sql/whole-constant-quotient.md)
+- [`TO_TIMESTAMP` read `BST` in the wrong zone](sql/zone-names-that-are-shared.md)
 
 ## Tables
 
@@ -532,6 +539,7 @@
 - [Why `LateEventsIT` failed by chance: a slow answer from the leader](testing/late-events-refusal.md)
 - [Process tests that assumed what they should have awaited](testing/tests-that-raced.md)
 - [Fixes that had no test (KNOWN-31)](testing/untested-fixes.md)
+- [`weir verify` called the least decimal invalid](testing/verifier-refused-the-least-decimal.md)
 - [`weir verify` failed right runs while the registry was away, and after a `HOP` was changed](testing/verify-fails-right-runs.md)
 - [`weir verify` took a record over 16 MiB for valid (INPUT-1)](testing/verify-long-record.md)
 

@@ -80,6 +80,7 @@
 - [Old windows are unverified if they could be wrong](unverified-windows.md)
 - [Time that nobody watched is in doubt](unwatched-time.md)
 - [An event is valid or not for each query](validity-by-query.md)
+- [A result's three verdicts of exactness are held together by a test](verdicts-of-exactness.md)
 - [What a close does while a broker is dead or slow](waiting-for-an-election.md)
 - [How can what every node fetches stay small?](what-every-node-fetches.md)
 - [When should a reader of many groups skip, and how?](when-to-skip.md)

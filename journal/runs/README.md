@@ -18,6 +18,7 @@
 - [The large load at full size, once small skips are gone](full-size-after-the-tail.md)
 - [The large load at full size, on the rebuilt path](full-size-on-the-new-path.md)
 - [Kestrel's whole burst](full-size.md)
+- [What did independent tests find in 0.3.0, and in its fixes?](independent-tests-of-0-3-0-and-its-fixes.md)
 - [Several sources and followed tables, attacked](inputs-attacked.md)
 - [The large load](large-load.md)
 - [The last runs of the round of fixes](last-runs.md)
@@ -30,6 +31,7 @@
 - [The benchmarks of 0.2.0](release-benchmarks.md)
 - [The last check of 0.2.0](release-check.md)
 - [A review of the tests that changed after `a85f4f5d`](review-of-changed-tests.md)
+- [A second reading of the tests that changed after `62c35477`, and of those eased before it](review-of-tests-changed-after-0-3-0.md)
 - [A review of the tests that changed with the work on faults at peak](review-of-tests-for-faults-at-peak.md)
 - [A review of the tests that changed after `cf026fb1`](review-of-tests-for-format-6.md)
 - [A review of the tests that changed with the new main path](review-of-tests-for-the-new-path.md)
