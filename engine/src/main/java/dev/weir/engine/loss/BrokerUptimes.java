@@ -33,13 +33,14 @@ final class BrokerUptimes {
     this.client = client;
   }
 
-  /** Opens the connections that are lacking, and waits for nothing. */
+  /**
+   * Opens the connections that some brokers lack, and waits for nothing. It notes the end of any
+   * broker's, since one that Kafka has given up is in sync with no leader, but may yet lead again.
+   */
   void keep(Collection<Node> brokers) {
+    answers.keySet().removeIf(broker -> client.isDisconnected(lineTo(broker)));
     long idleSinceNs = System.nanoTime() - KEEP_ALIVE.toNanos();
     for (Node broker : brokers) {
-      if (client.isDisconnected(lineTo(broker))) {
-        answers.remove(broker);
-      }
       if (!hasAnsweredSince(broker, idleSinceNs)) {
         ask(broker);
       }
