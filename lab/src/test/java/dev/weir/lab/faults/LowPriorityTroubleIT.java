@@ -100,7 +100,8 @@ class LowPriorityTroubleIT {
   @Test
   void aWindowIsNotExactIfItsReadingWaitedForABrokerThatMayHaveLostEvents() throws Exception {
     try (var job = started(JOB, 3, false)) {
-      awaitExact(job, TOPICS.results(), "report", send(job, CLICKS, "a", 1));
+      long clickMs = send(job, CLICKS, "a", 1);
+      awaitExact(job, TOPICS.results(), "report", clickMs);
       FaultableHost broker =
           job.cluster.brokers().stream()
               .filter(each -> each.holds(new TopicPartition(CLICKS, 0)))
@@ -108,7 +109,12 @@ class LowPriorityTroubleIT {
               .orElseThrow();
       broker.pause();
       long silentMs = WatchedJob.windowOf(System.currentTimeMillis()) + WINDOW_MS;
-      awaitRecord(job, TOPICS.results(), "window", "pacing", silentMs + 5 * WINDOW_MS);
+      // The first windows of an outage come last, and the lane reads none before the mergers do.
+      for (long ms = clickMs; ms <= silentMs; ms += WINDOW_MS) {
+        awaitRecord(job, TOPICS.results(), "window", "pacing", ms);
+      }
+      long readingMs = WatchedJob.windowOf(System.currentTimeMillis());
+      awaitRecord(job, TOPICS.results(), "window", "pacing", readingMs + WINDOW_MS);
       broker.kill();
       broker.start();
 
@@ -122,7 +128,7 @@ class LowPriorityTroubleIT {
               .map(its -> its.path("window_start").asLong())
               .filter(ms -> ms <= silentMs && gaps.isInDoubt(ms, ms + WINDOW_MS))
               .toList();
-      assertThat(waitedMs).isNotEmpty();
+      assertThat(waitedMs).as("windows without an end, in %s", gaps).contains(silentMs);
       for (long ms : waitedMs) {
         assertThat(
                 awaitRecord(job, TOPICS.results(), "window", "report", ms)
