@@ -27,3 +27,15 @@ So it takes cores that are three times as crowded to fail. The limit stays. That
 - **`SourcesIT`.** Nothing says which of its tests failed, and reading them found no race.
 
 Another wrong guess was that `ExactnessIT`'s flood would not overflow if a boundary split it. Half of it still does.
+
+## A later reading of every test that changed after `62c35477`
+
+These were traced in the code, and none was forced.
+
+| Test | The race | Now |
+|---|---|---|
+| `SilentSourceIT.soTheyAreWhile…` | It asked `weir status` once, as soon as the gateway said stale. The command dates the last event only to its window, and may say so a window later | It waits for the same words |
+| `ComposedWindowsIT.eachWindowIsPublishedOnce…` | With a lateness of 2 s, a write of the clock that waits for a second at a window's end flags it `late_input` (`BrokerStalls`). Starved cores do that | It has the tag `real-deadline` |
+| `SourcesIT.aSourceIsAddedToARunningJob…` | Its bill begins at a new source's first cut, which is exact only if a node sees it within 0.5 s | It has that tag too |
+
+No assertion changed. To allow the flag or to accept the cut would have hidden a build that always needs them.

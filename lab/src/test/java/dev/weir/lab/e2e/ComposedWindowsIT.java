@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,7 +71,9 @@ class ComposedWindowsIT {
   private final Random random = new Random(20);
   private final List<Sale> sales = new ArrayList<>();
 
+  /** A broker that stalls for a second at a window's end rightly has it flagged. */
   @Test
+  @Tag("real-deadline")
   void eachWindowIsPublishedOnceThroughAPauseAChangeAndAKillAndIsReplayed() throws Exception {
     try (Site site = new Site(folder, "30s", JOB);
         Admin admin = site.kafka().admin();

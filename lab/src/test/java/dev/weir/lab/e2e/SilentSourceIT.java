@@ -145,8 +145,14 @@ class SilentSourceIT {
 
       hasEvents.set(false);
       await().atMost(Site.PATIENCE).until(() -> awaitTotals(first, "world").contains(BOTH));
-      assertThat(site.status().lines().toString())
-          .contains(eu + ", the topic of source eu", asia + ", the topic of source asia");
+      // The command dates the last event only to its window, so it may say so a window later.
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(site.status().lines().toString())
+                      .contains(
+                          eu + ", the topic of source eu", asia + ", the topic of source asia"));
       assertThat(sending.isDone()).as("the producers have failed").isFalse();
 
       hasEvents.set(true);

@@ -32,6 +32,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,8 +201,10 @@ class SourcesIT {
     }
   }
 
+  /** Its bill needs a node to see the source's first cut within half a second. */
   @ParameterizedTest
   @ValueSource(strings = {"LogAppendTime", "CreateTime"})
+  @Tag("real-deadline")
   void aSourceIsAddedToARunningJobAndItsLossFlagsOnlyWhatItFeeds(String stamps) throws Exception {
     String alone = example().replaceFirst("(?s)  clicks:\n.*", "queries:\n" + SPEND);
     try (Site site = new Site(folder, "4s", alone)) {
