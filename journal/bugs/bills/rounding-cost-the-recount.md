@@ -6,7 +6,7 @@
 
 **Cause.** Such a value's bound allows for the rounding of a double. A recount took any bound that is not exact for a group that had not fitted, split the groups twelve times, and gave up as `too_large`.
 
-**Fix.** A recount is whole if each bound is exact or only as wide as rounding (`RecountResultBuilder.isWhole`). Live results keep the strict rule, since a sampled bound can be that narrow too. `weir verify` allows the same width in a recount.
+**Fix.** A recount is whole if each bound is exact or only as wide as rounding (`RecountResultBuilder.isWhole`). Live results keep the strict rule, since a sampled bound can be that narrow too. `weir verify` allows the same width in a recount, [if the truth is inside](../testing/verify-passed-a-narrow-miss.md).
 
 **Cost.** None. A live window with such a value is still recounted, for nothing if it was not sampled. Its row's basis stays `sampled`, so a bill over it reads the input.
 

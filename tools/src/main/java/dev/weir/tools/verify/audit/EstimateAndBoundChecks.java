@@ -22,9 +22,21 @@ final class EstimateAndBoundChecks {
   private final List<ResultColumn> columns;
   private final BreachTally breaches;
   private final BoundCoverage coverage;
+  private final boolean isRecount;
   private final Set<List<String>> listed = new HashSet<>();
 
   EstimateAndBoundChecks(PublishedWindow answer, BreachTally breaches, BoundCoverage coverage) {
+    this(answer, breaches, coverage, false);
+  }
+
+  /** A recount's bound allows only for rounding, so a miss is a wrong answer and not bad luck. */
+  static EstimateAndBoundChecks ofRecount(PublishedWindow recount, BreachTally breaches) {
+    return new EstimateAndBoundChecks(recount, breaches, new BoundCoverage(), true);
+  }
+
+  private EstimateAndBoundChecks(
+      PublishedWindow answer, BreachTally breaches, BoundCoverage coverage, boolean isRecount) {
+    this.isRecount = isRecount;
     this.answer = answer;
     this.query = answer.query();
     this.columns = query.columns();
@@ -134,7 +146,7 @@ final class EstimateAndBoundChecks {
     if (bound.low() > bound.high() || !bound.covers(bound.estimate(), tolerance)) {
       report(ContractBreachKind.ESTIMATE_OUTSIDE_BOUND, row.group(), column, bound, truth);
     }
-    if (bound.isExact()) {
+    if (bound.isExact() || (isRecount && row.basis() != Basis.SKETCHED)) {
       boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
       if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
         report(ContractBreachKind.EXACT_IS_WRONG, row.group(), column, bound, truth);

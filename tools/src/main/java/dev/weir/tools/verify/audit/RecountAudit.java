@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The contract's statements about recounts: each is exact, none is repeated, and none is lost. */
 final class RecountAudit {
@@ -66,14 +67,14 @@ final class RecountAudit {
   }
 
   private static boolean isExact(PublishedWindow answer) {
-    return answer.shards().stream().allMatch(RecountAudit::isExact);
+    return answer.shards().stream().allMatch(shard -> isExact(shard, PublishedBound::isExact));
   }
 
-  private static boolean isExact(PublishedWindow.Shard shard) {
+  private static boolean isExact(PublishedWindow.Shard shard, Predicate<PublishedBound> isExact) {
     return shard.rows.stream()
             .filter(row -> row.basis() != Basis.SKETCHED)
             .flatMap(row -> row.measures().stream())
-            .allMatch(PublishedBound::isExactButForRounding)
+            .allMatch(isExact)
         && shard.rows.stream().noneMatch(ParsedResultRecord.Row::uncertain)
         && shard.closings.stream()
             .allMatch(
@@ -170,7 +171,7 @@ final class RecountAudit {
       boolean gaveUp = shard.closings.stream().anyMatch(c -> c.unrecountable().isPresent());
       boolean promisesNothing =
           shard.rows.isEmpty() && shard.closings.stream().allMatch(Closing::missesInput);
-      if (gaveUp ? !promisesNothing : !isExact(shard)) {
+      if (gaveUp ? !promisesNothing : !isExact(shard, PublishedBound::isExactButForRounding)) {
         found.add(
             ContractBreachKind.WRONG_RECOUNT,
             recount.at("shard " + shard.number + " is not exact"));
@@ -179,8 +180,7 @@ final class RecountAudit {
     QueryTruth truth = new QueryTruth(job, recount.query(), census);
     long endMs = recount.endMs();
     if (truth.isIntact(endMs) && causeOf(List.of(recount)).isEmpty()) {
-      new EstimateAndBoundChecks(recount, found, new BoundCoverage())
-          .check(truth.answer(endMs), true);
+      EstimateAndBoundChecks.ofRecount(recount, found).check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
         checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstWindows), firstWindows));

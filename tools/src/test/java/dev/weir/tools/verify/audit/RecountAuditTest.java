@@ -37,6 +37,15 @@ class RecountAuditTest {
   }
 
   @Test
+  void soIsOneWhoseBoundIsOnlyAsWideAsRounding() {
+    spendOf(run.recounts.get(1)).put("estimate", 1L << 60).put("low", 1L << 60);
+    spendOf(run.recounts.get(1)).put("high", (1L << 60) + 1024);
+    run.recounts.get(1).row().put("basis", "sampled");
+
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.WRONG_RECOUNT);
+  }
+
+  @Test
   void soIsAnHonestEstimate() {
     run.recounts.set(0, run.first());
 
@@ -60,6 +69,14 @@ class RecountAuditTest {
     run.recountsFromMs = OptionalLong.empty();
     assertThat(run.audit().breaches()).isEmpty();
     assertThat(run.audit().recounts().awaited()).isEqualTo(1);
+  }
+
+  @Test
+  void aResultIsDueARecountHoweverNarrowItsBound() {
+    spendOf(run.first()).put("estimate", 1L << 30).put("low", 1L << 30).put("high", (1L << 30) + 1);
+    run.recounts.clear();
+
+    assertThat(run.audit().breaches()).contains(ContractBreachKind.LOST_RECOUNT);
   }
 
   @Test
