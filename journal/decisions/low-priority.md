@@ -45,7 +45,6 @@ Building and writing rows are long steps that the throttle does not pace. That c
 - One node reads all input for these queries, so at full size they fall behind for good. Sharing the pass among nodes, or sampling ranges once they are behind, is next.
 - A breakdown with a million groups needs the flat rows that strata have. On one core it falls behind for good.
 - Building and writing rows should go in steps of spare CPU, as reading does.
-- An inexact row of such a query makes the next live window look inexact, so that is recounted for nothing.
 - Readers still decode and compute the fields that only such a query uses.
 - Composed queries and sources with a schema registry are refused.
 - A consumer of partition 0 must still read past a large result to reach pacing's next.

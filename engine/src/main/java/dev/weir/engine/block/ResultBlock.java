@@ -113,12 +113,14 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
         .toList();
   }
 
-  /** Whether any row of a stream is not exact between its cuts. False for junk. */
-  public static boolean hasEstimates(ByteBuffer stream) {
+  /** A stream's query, if any of its rows is not exact between its cuts. Empty for junk. */
+  public static Optional<String> queryWithEstimates(ByteBuffer stream) {
     try {
-      return BlockDecoder.hasEstimates(ArrowTable.parse(stream));
+      return Optional.of(ArrowTable.parse(stream))
+          .filter(BlockDecoder::hasEstimates)
+          .map(table -> table.metadata().get("query"));
     } catch (RuntimeException junk) {
-      return false;
+      return Optional.empty();
     }
   }
 

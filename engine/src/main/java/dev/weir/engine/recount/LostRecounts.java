@@ -8,7 +8,6 @@ import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.merge.DecisionsTopicReader;
-import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaSettings;
@@ -76,14 +75,13 @@ public final class LostRecounts {
       }
     }
     List<Lost> lost = new ArrayList<>();
-    var rows = new ResultRecordReader(List.of(), List.of());
-    var hasEstimates = new AtomicBoolean();
+    var estimated = new EstimatedRows();
     Consumer<ConsumerRecord<byte[], byte[]>> judge =
         record ->
             ShardWindowRecord.parse(record.value())
                 .ifPresentOrElse(
                     window -> {
-                      boolean isEstimate = hasEstimates.getAndSet(false);
+                      boolean isEstimate = estimated.endResultOf(window.query());
                       history.versions().stream()
                           .filter(version -> version.jobVersion() == JobVersionHeader.of(record))
                           .filter(version -> isLost(window, version, isEstimate))
@@ -91,10 +89,7 @@ public final class LostRecounts {
                               version ->
                                   lost.add(new Lost(window, version, isShort(window, version))));
                     },
-                    () ->
-                        hasEstimates.set(
-                            hasEstimates.get()
-                                || PublishedWindowSummary.hasEstimates(record, rows)));
+                    () -> estimated.take(record));
     reader.readSince(
         new TopicPartition(topics.results(), damaged.partition()),
         0,

@@ -4,11 +4,8 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.Sources;
 import dev.weir.core.recount.RecountBacklog.Need;
-import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.job.JobHistory;
-import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
-import dev.weir.kafka.BlockHeader;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -69,13 +66,6 @@ public record PublishedWindowSummary(ShardWindowRecord window, Job job) {
   boolean isLast() {
     List<Query> live = job.live().queries();
     return window.query().equals(live.get(live.size() - 1).name());
-  }
-
-  /** Whether a record is a row, or a block with one, that is not exact. */
-  static boolean hasEstimates(ConsumerRecord<byte[], byte[]> record, ResultRecordReader rows) {
-    return BlockHeader.blockIn(record.headers())
-        .map(ResultBlock::hasEstimates)
-        .orElseGet(() -> rows.isEstimatedRow(record.value()));
   }
 
   /** Stragglers may be in a source that only other queries read. Only a recount announces them. */

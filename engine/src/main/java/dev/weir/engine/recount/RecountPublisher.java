@@ -25,7 +25,6 @@ import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.recount.RecordSpool.Records;
-import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
@@ -84,8 +83,7 @@ final class RecountPublisher implements AutoCloseable {
   private final FencedWriter writer;
 
   // For each shard, of the result that is being read.
-  private final boolean[] hasEstimatedRows;
-  private final ResultRecordReader rows = new ResultRecordReader(List.of(), List.of());
+  private final List<EstimatedRows> estimated;
   private final Need[] needs;
 
   private final AwaitedSchemas awaitedSchemas = new AwaitedSchemas();
@@ -117,7 +115,7 @@ final class RecountPublisher implements AutoCloseable {
     results =
         IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.results(), s)).toList();
     paneFragments = Stream.generate(MessageFragments::new).limit(shards).toList();
-    hasEstimatedRows = new boolean[shards];
+    estimated = Stream.generate(EstimatedRows::new).limit(shards).toList();
     needs = new Need[shards];
     Arrays.fill(needs, Need.NONE);
   }
@@ -302,12 +300,11 @@ final class RecountPublisher implements AutoCloseable {
     Optional<PublishedWindowSummary> window =
         PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
-      hasEstimatedRows[shard] =
-          hasEstimatedRows[shard] || PublishedWindowSummary.hasEstimates(record, rows);
+      estimated.get(shard).take(record);
       return;
     }
-    needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));
-    hasEstimatedRows[shard] = false;
+    boolean hasEstimates = estimated.get(shard).endResultOf(window.get().window().query());
+    needs[shard] = needs[shard].orWorse(window.get().need(hasEstimates));
     if (jobAt(window.get().windowMs()).composes()) {
       backlog.passResults(shard, record.offset() + 1);
       needs[shard] = Need.NONE;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -125,20 +126,20 @@ public final class ResultRecordReader {
     }
   }
 
-  /** Whether a record is a row that is not exact between its cuts. Junk is none. */
-  public boolean isEstimatedRow(byte[] record) {
-    boolean[] isEstimated = {false};
+  /** A record's query, if it is a row that is not exact between its cuts. Junk is none. */
+  public Optional<String> queryOfEstimatedRow(byte[] record) {
+    String[] estimated = {null};
     try {
       if (record != null) {
         read(
             record,
             0,
             record.length,
-            query -> isEstimated[0] = basis == null || !basis.isSettled());
+            query -> estimated[0] = basis == null || !basis.isSettled() ? query : null);
       }
-      return isEstimated[0];
+      return Optional.ofNullable(estimated[0]);
     } catch (IOException junk) {
-      return false;
+      return Optional.empty();
     }
   }
 

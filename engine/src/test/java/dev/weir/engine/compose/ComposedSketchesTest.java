@@ -135,7 +135,9 @@ class ComposedSketchesTest {
     assertThat(blocks).hasSizeGreaterThan(1);
     assertThat(parts)
         .allMatch(
-            part -> part.length < 900_000 && !ResultBlock.hasEstimates(ByteBuffer.wrap(part)));
+            part ->
+                part.length < 900_000
+                    && ResultBlock.queryWithEstimates(ByteBuffer.wrap(part)).isEmpty());
     assertThat(blocks.stream().flatMap(block -> block.published().columns().stream()).toList())
         .isEqualTo(window.answer().rows())
         .allMatch(
