@@ -70,9 +70,7 @@ final class ClientCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.println(
         "A window's end, its shards, and the ms until half, nine tenths and all were parsed:");
-    delaysMs.forEach(
-        (endMs, all) ->
-            out.printf("%tT %d %s%n", endMs, all.size(), CloseTimeline.spread(all.stream())));
+    delaysMs.forEach((endMs, all) -> out.printf("%tT %d %s%n", endMs, all.size(), Spread.of(all)));
     return 0;
   }
 

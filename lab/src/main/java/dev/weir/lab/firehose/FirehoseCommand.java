@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
       FirehoseCommand.RunPump.class,
       FirehoseCommand.RunJudge.class,
       ClientCommand.class,
+      PartialsCommand.class,
       VisitorsCommand.class
     })
 public final class FirehoseCommand {
@@ -148,11 +149,6 @@ public final class FirehoseCommand {
         description = "Read only between closes, and give the brokers' stamps as times.")
     private boolean isUntimed;
 
-    // Shows which step makes a close slow. Off because only Weir's nodes report their steps. See
-    // journal/decisions/rows-to-batches.md.
-    @Option(names = "--timeline", description = "Print the steps of each close at the end.")
-    private boolean hasTimeline;
-
     // Turns a late or incomplete window into a failure. Off because both are allowed, if flagged,
     // under faults; turn it on for a run that has none. No gain was measured; see
     // journal/experiments/testing/firehose.md.
@@ -193,10 +189,6 @@ public final class FirehoseCommand {
         }
         boolean passed = true;
         for (String job : jobs) {
-          if (hasTimeline) {
-            var own = reports.stream().filter(report -> report.job().equals(job)).toList();
-            CloseTimeline.of(kafka.connect(), job, own).forEach(out()::println);
-          }
           passed &= summarise(job, reports, judge.strays(job));
         }
         return passed ? 0 : 1;

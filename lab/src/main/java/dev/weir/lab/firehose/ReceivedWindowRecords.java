@@ -46,8 +46,7 @@ final class ReceivedWindowRecords {
             : new WindowReport.Timing(
                 Collections.min(delaysMs.values()),
                 Collections.max(delaysMs.values()),
-                closings.values().stream().anyMatch(closing -> closing.heading().late()),
-                delaysMs);
+                closings.values().stream().anyMatch(closing -> closing.heading().late()));
     boolean onTime = whole && !timing.markedLate() && timing.lastMs() <= WindowReport.DEADLINE_MS;
     TruthComparison values = new TruthComparison(truth, !unsure && whole, rows, closings.values());
     List<String> breaches = new ArrayList<>(values.breaches());

@@ -3,7 +3,6 @@ package dev.weir.lab.firehose;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /**
  * What a judge found of one job's result for one window. Shares are from 0 to 1. The width of a
@@ -42,16 +41,8 @@ public record WindowReport(
       "end      job      M ev/s  first/last ms  missing decoded  spend p50/p99      in 1%"
           + "  good: groups/spend  ctr p50  error p95  needed  covered  verdict";
 
-  /**
-   * When the first and the last shard arrived, after the window's end, and if any said "late".
-   *
-   * @param shardsMs when each arrived, by its number
-   */
-  public record Timing(long firstMs, long lastMs, boolean markedLate, Map<Integer, Long> shardsMs) {
-    public Timing(long firstMs, long lastMs, boolean markedLate) {
-      this(firstMs, lastMs, markedLate, Map.of());
-    }
-  }
+  /** When the first and the last shard arrived, after the window's end, and if any said "late". */
+  public record Timing(long firstMs, long lastMs, boolean markedLate) {}
 
   /**
    * How wide and how right the bounds were.
