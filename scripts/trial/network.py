@@ -32,8 +32,9 @@ class Host:
              f"ip link set {link} master hub up")
         _run(self.enter, "ip link set lo up", f"ip address add {self.address}/24 dev eth0", "ip link set eth0 up")
         if mbit:
-            for prefix, device in ([], link), (self.enter, "eth0"):
-                _run(prefix, f"tc qdisc add dev {device} root tbf rate {mbit}mbit burst 256kb latency 200ms")
+            cap = f"root tbf rate {mbit}mbit burst 256kb latency 200ms"
+            _run([], f"tc qdisc add dev {link} {cap}")
+            _run(self.enter, f"tc qdisc add dev eth0 {cap}")
 
 
 def _run(prefix: list[str], *commands: str) -> None:
