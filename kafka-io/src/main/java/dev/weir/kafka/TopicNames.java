@@ -89,6 +89,11 @@ public record TopicNames(String namespace, int jobVersion, int source, int topic
     return "trail".getBytes(StandardCharsets.UTF_8);
   }
 
+  /** The key of a reader's note of lost input, there in every shard's partition. */
+  public static byte[] lossNoteKey() {
+    return "loss".getBytes(StandardCharsets.UTF_8);
+  }
+
   /** The key of a merger's record in the decisions topic. */
   public static byte[] resultKey() {
     return "result".getBytes(StandardCharsets.UTF_8);

@@ -158,7 +158,7 @@ public final class TopicPolicyProbe {
     } catch (RetriableException e) {
       throw e;
     } catch (InvalidReplicationFactorException tooFewBrokersAreUp) {
-      throw new TimeoutException(tooFewBrokersAreUp.getMessage());
+      throw new TimeoutException(tooFewBrokersAreUp.getMessage(), tooFewBrokersAreUp);
     } catch (ApiException refusal) {
       return Optional.of(refusal);
     }

@@ -29,6 +29,13 @@ public record TopicSpec(
   /** The largest batch that a topic accepts. Kafka's default is too small for a partial. */
   public static final String MAX_BATCH = "max.message.bytes";
 
+  /**
+   * What a topic that {@link #mayLoseRecords} needs if it has only two replicas: either of them
+   * serves alone, whatever it lacks.
+   */
+  public static final Map<String, String> OF_TWO_REPLICAS =
+      Map.of("min.insync.replicas", "1", "unclean.leader.election.enable", "true");
+
   /** As a topic's retention, in time or in bytes. */
   public static final String UNLIMITED = "-1";
 
@@ -84,7 +91,7 @@ public record TopicSpec(
   /** The rest, which depend on the manifest. */
   public static List<TopicSpec> sharded(TopicNames topics, int shards) {
     return List.of(
-        keptFor(Duration.ofHours(6), topics.partials(), shards),
+        keptFor(Duration.ofHours(6), topics.partials(), shards).neverFlushed(),
         keptFor(Duration.ofMinutes(10), topics.rescue(), 2).neverFlushed(),
         keptFor(Duration.ofDays(2), topics.sums(), 2),
         keptLong(ROLLUPS_RETENTION, topics.rollups(), 2),
@@ -219,6 +226,19 @@ public record TopicSpec(
     all.putAll(preferred);
     all.putAll(required);
     return all;
+  }
+
+  /** Whether it is the partials, which are large and can be made again. */
+  public boolean mayLoseRecords() {
+    return name.endsWith(".partials");
+  }
+
+  /** Whether a topic has two replicas on purpose, given the value that it has for each setting. */
+  public boolean isContentWith(int replicas, UnaryOperator<String> actual) {
+    return mayLoseRecords()
+        && replicas == 2
+        && OF_TWO_REPLICAS.keySet().stream()
+            .allMatch(setting -> OF_TWO_REPLICAS.get(setting).equals(actual.apply(setting)));
   }
 
   public boolean isCompacted() {

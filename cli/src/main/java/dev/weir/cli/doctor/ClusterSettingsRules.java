@@ -161,7 +161,8 @@ public final class ClusterSettingsRules {
               "kafka-topics --alter --topic %s --partitions %d"
                   .formatted(topic.name(), spec.partitions())));
     }
-    if (!spec.preferred().containsKey("min.insync.replicas")) { // Else it has one copy on purpose.
+    boolean hasOneCopyOnPurpose = spec.preferred().containsKey("min.insync.replicas");
+    if (!hasOneCopyOnPurpose && !spec.isContentWith(topic.replicas(), topic.settings()::get)) {
       checkDurability(topic);
     }
     if (spec.isFlushed()) {

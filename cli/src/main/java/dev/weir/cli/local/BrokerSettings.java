@@ -44,11 +44,22 @@ final class BrokerSettings {
           entry("replica.lag.time.max.ms", "4000"),
           entry("replica.fetch.wait.max.ms", "200"),
           entry("replica.fetch.backoff.ms", "50"),
-          // Not for failover: with the default 100 KB, a busy reader spends its time waiting.
-          entry("socket.send.buffer.bytes", "-1"),
           entry("socket.connection.setup.timeout.ms", "500"),
           entry("socket.connection.setup.timeout.max.ms", "1000"),
           entry("leader.imbalance.check.interval.seconds", "10"));
+
+  /**
+   * A fixed buffer lets only so much be on its way in each round trip, and Kafka's are 64 and 100
+   * KB. See journal/decisions/two-replicas-for-partials.md.
+   */
+  private static final Map<String, String> FAST_COPYING =
+      Map.of(
+          "socket.send.buffer.bytes", "-1",
+          "socket.receive.buffer.bytes", "-1",
+          "replica.socket.receive.buffer.bytes", "-1",
+          "replica.fetch.max.bytes", Integer.toString(4 << 20));
+
+  private static final int FEW_BROKERS = 4;
 
   private BrokerSettings() {}
 
@@ -80,6 +91,10 @@ final class BrokerSettings {
       settings.putAll(TUNED);
       if (all.size() > 1) {
         settings.putAll(FAST_FAILOVER);
+        settings.putAll(FAST_COPYING);
+      }
+      if (all.size() > FEW_BROKERS) { // Only a broker that leads one of these can lead a shard.
+        settings.remove("transaction.state.log.num.partitions");
       }
     }
     return settings;

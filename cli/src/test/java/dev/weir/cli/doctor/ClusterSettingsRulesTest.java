@@ -115,6 +115,23 @@ class ClusterSettingsRulesTest {
   }
 
   @Test
+  void twoReplicasOfThePartialsAreEnoughOnlyIfEitherServesAlone() {
+    assertThat(ofTwoReplicasOfPartials(TopicSpec.OF_TWO_REPLICAS)).isEmpty();
+    assertThat(ofTwoReplicasOfPartials(Map.of("min.insync.replicas", "2")))
+        .extracting(DoctorFinding::setting)
+        .containsExactly("2 replica(s)");
+  }
+
+  private static List<DoctorFinding> ofTwoReplicasOfPartials(Map<String, String> replication) {
+    TopicSpec spec = TopicSpec.named(new TopicNames("w"), List.of("w.partials")).get(0);
+    Map<String, String> settings = new HashMap<>(spec.settings());
+    settings.putAll(replication);
+    var topics = List.of(new Topic(spec.name(), 1, 2, settings));
+    var facts = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), topics);
+    return ClusterSettingsRules.of(facts, "in", false, List.of(spec));
+  }
+
+  @Test
   void itSaysWhatAnAcknowledgedEventSurvives() {
     assertThat(
             ClusterSettingsRules.survivalOf(

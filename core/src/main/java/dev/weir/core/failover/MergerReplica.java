@@ -17,6 +17,7 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.UnreadablePartialException;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.EnumSet;
@@ -610,6 +611,11 @@ public final class MergerReplica {
     @Override
     public void recounted(LargestEventsReport recount) {
       merger.hear(recount);
+    }
+
+    @Override
+    public void lossNoted(LossNote note) {
+      merger.hearOfLoss(note);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.SumsSpool;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.ShardGaps;
 import java.util.List;
@@ -29,6 +30,9 @@ public interface ShardLog extends FencedLog {
 
     void recounted(LargestEventsReport recount);
 
+    /** The note of a partial that the log may have lost. It may come more than once. */
+    void lossNoted(LossNote note);
+
     /** The partial is empty if it is corrupt. */
     void partial(Optional<Partial> partial, long offset);
   }
@@ -46,7 +50,10 @@ public interface ShardLog extends FencedLog {
     return 0;
   }
 
-  /** Empty while it is not known for every window that has ended. It does not wait. */
+  /**
+   * Empty while it is not known for every window that has ended, or notes of losses may be still to
+   * come. It does not wait.
+   */
   Optional<InputStatus> inputStatus();
 
   /** Whether a partition's windows lie between recorded cuts. */

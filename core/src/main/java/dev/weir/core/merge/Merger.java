@@ -5,6 +5,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.loss.InputGaps;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.List;
@@ -347,6 +348,13 @@ public final class Merger {
   public void hearRelayed(long windowMs, Map<Integer, LeaderWindowOffsets> found) {
     if (windows.byStart.containsKey(windowMs)) {
       windows.get(windowMs).hearRelayed(found);
+    }
+  }
+
+  /** Takes the note of a partial that it may have missed. */
+  public void hearOfLoss(LossNote note) {
+    if (!windows.ledger.has(note.windowMs())) {
+      windows.get(note.windowMs()).hear(note);
     }
   }
 

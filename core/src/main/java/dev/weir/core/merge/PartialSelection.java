@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -51,22 +52,22 @@ public final class PartialSelection {
    */
   private final Map<Integer, Integer> voidedAt = new HashMap<>();
 
+  /** The offset at which each of those was last withdrawn. */
+  private final Map<Integer, Long> cuts = new HashMap<>();
+
   private final DisjointPartials chosen;
 
   private PartialSelection(
-      List<Partial> candidates, Predicate<Partial> isUsable, List<Partial> lastChosen) {
+      List<Partial> candidates,
+      List<OffsetSpan> noted,
+      Predicate<Partial> isUsable,
+      List<Partial> lastChosen) {
     this.candidates = candidates;
     this.lastChosen = new HashSet<>(lastChosen);
     for (int place = 0; place < candidates.size(); place++) {
-      for (OffsetSpan span : candidates.get(place).spans()) {
-        if (span.lossy()) {
-          lossy.add(span.partition());
-        }
-        if (span.voidsWindow()) {
-          voidedAt.put(span.partition(), place);
-        }
-      }
+      noteLosses(candidates.get(place).spans(), place);
     }
+    noteLosses(noted, candidates.size()); // Their place is unknown, and the last withdraws most.
     disrupted.addAll(lossy);
     disrupted.addAll(voidedAt.keySet());
     chosen =
@@ -78,19 +79,34 @@ public final class PartialSelection {
                 .toList());
   }
 
+  private void noteLosses(List<OffsetSpan> spans, int place) {
+    for (OffsetSpan span : spans) {
+      if (span.lossy()) {
+        lossy.add(span.partition());
+      }
+      if (span.voidsWindow() && !Objects.equals(voidedAt.put(span.partition(), place), place)) {
+        cuts.put(span.partition(), span.to());
+      }
+    }
+  }
+
   /** Chooses among one window's partials, which are in the order in which they were saved. */
   public static PartialSelection of(List<Partial> candidates) {
-    return of(candidates, any -> true, List.of());
+    return of(candidates, List.of(), any -> true, List.of());
   }
 
   /**
    * The same among some of them. What the others say of losses still counts.
    *
+   * @param noted what partials that are not among the candidates have said of losses
    * @param lastChosen an earlier choice, whose gaps helpers may since have filled
    */
   static PartialSelection of(
-      List<Partial> candidates, Predicate<Partial> isUsable, List<Partial> lastChosen) {
-    return new PartialSelection(List.copyOf(candidates), isUsable, lastChosen);
+      List<Partial> candidates,
+      List<OffsetSpan> noted,
+      Predicate<Partial> isUsable,
+      List<Partial> lastChosen) {
+    return new PartialSelection(List.copyOf(candidates), noted, isUsable, lastChosen);
   }
 
   /** Whether a partial may have summed events that the log no longer holds. */
@@ -259,12 +275,8 @@ public final class PartialSelection {
 
   /** The offset at which a reader withdrew a partition's window: its cut, if it has one. */
   OptionalLong withdrawnAt(int partition) {
-    Integer place = voidedAt.get(partition);
-    return (place == null ? List.<OffsetSpan>of() : candidates.get(place).spans())
-        .stream()
-            .filter(span -> span.partition() == partition && span.voidsWindow())
-            .mapToLong(OffsetSpan::to)
-            .findFirst();
+    Long cut = cuts.get(partition);
+    return cut == null ? OptionalLong.empty() : OptionalLong.of(cut);
   }
 
   /** Whether a reader has withdrawn offsets that the log still holds. */

@@ -1,11 +1,13 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +42,9 @@ final class PendingWindow {
   private final List<Partial> partials = new ArrayList<>();
   private final Map<Long, Long> offsetsById = new HashMap<>();
   private final Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
+
+  /** By id, what partials that it does not hold have said of losses. */
+  private final Map<Long, List<OffsetSpan>> notedById = new LinkedHashMap<>();
 
   /** The partitions whose edges it knows only from the shard's other replica. */
   private final Set<Integer> relayed = new TreeSet<>();
@@ -119,8 +124,9 @@ final class PendingWindow {
   /** Takes a partial that it {@link #wants}. */
   void add(Partial partial, long offset, long nowMs) {
     offsetsById.put(partial.header().id(), offset);
+    notedById.remove(partial.header().id());
     partials.add(partial);
-    noteEnds(partial);
+    noteEnds(partial.spans());
     toAdd.add(partial, nowMs);
     for (OffsetSpan span : partial.spans()) {
       offsets += span.length();
@@ -135,13 +141,30 @@ final class PendingWindow {
   /** Notes a partial that came, and is not kept. */
   void leaveOut(Partial partial) {
     hasLeftOut = true;
-    noteEnds(partial);
+    noteEnds(partial.spans());
+    LossNote.of(partial.header()).ifPresent(this::hear);
   }
 
-  private void noteEnds(Partial partial) {
-    partial.spans().stream()
-        .filter(OffsetSpan::closes)
-        .forEach(span -> closed.set(span.partition()));
+  /** Takes the note of a partial, which stands for it unless the partial itself comes. */
+  void hear(LossNote note) {
+    if (!offsetsById.containsKey(note.partialId())) {
+      keep(note);
+    }
+  }
+
+  private void keep(LossNote note) {
+    if (notedById.putIfAbsent(note.partialId(), note.spans()) == null) {
+      noteEnds(note.spans());
+      partialsChanged();
+    }
+  }
+
+  private List<OffsetSpan> noted() {
+    return notedById.values().stream().flatMap(List::stream).toList();
+  }
+
+  private void noteEnds(List<OffsetSpan> spans) {
+    spans.stream().filter(OffsetSpan::closes).forEach(span -> closed.set(span.partition()));
   }
 
   /** Whether its readers are done, and some of what they sent was left out. */
@@ -154,6 +177,7 @@ final class PendingWindow {
     partials.remove(partial);
     toAdd.remove(partial);
     isRegular = false;
+    LossNote.of(partial.header()).ifPresent(this::keep);
     partialsChanged();
     return offsetsById.get(partial.header().id());
   }
@@ -172,9 +196,10 @@ final class PendingWindow {
 
   /** Whether a reader has lost or doubted some of its input, which no later reading undoes. */
   boolean isLeftToRecount() {
-    return partials.stream()
-        .flatMap(partial -> partial.spans().stream())
-        .anyMatch(span -> span.lossy() || span.doubt() != OffsetSpan.Doubt.NONE);
+    return !notedById.isEmpty()
+        || partials.stream()
+            .flatMap(partial -> partial.spans().stream())
+            .anyMatch(span -> span.lossy() || span.doubt() != OffsetSpan.Doubt.NONE);
   }
 
   void hear(Map<Integer, LeaderWindowOffsets> found) {
@@ -247,7 +272,7 @@ final class PendingWindow {
     }
     PartialSelection whole =
         PartialSelection.of(
-            partials, each -> each.ranges().isEmpty() && !reachesPastCut(each), List.of());
+            partials, noted(), each -> each.ranges().isEmpty() && !reachesPastCut(each), List.of());
     return IntStream.range(0, partitions)
         .boxed()
         .flatMap(partition -> whole.gaps(windowMs, partition, false).stream())
@@ -256,7 +281,8 @@ final class PendingWindow {
 
   PartialSelection cover() {
     if (selection == null) {
-      selection = PartialSelection.of(partials, partial -> !reachesPastCut(partial), lastChosen);
+      selection =
+          PartialSelection.of(partials, noted(), partial -> !reachesPastCut(partial), lastChosen);
     }
     return selection;
   }

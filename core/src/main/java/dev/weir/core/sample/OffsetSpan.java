@@ -79,6 +79,11 @@ public record OffsetSpan(
     return doubt == Doubt.WITHDRAWN || (lossy && opens && closes && from == to);
   }
 
+  /** Whether it says that input was lost or is withdrawn, which no other span may say. */
+  boolean reportsLoss() {
+    return lossy || voidsWindow();
+  }
+
   void write(WireWriter out) {
     out.number(partition).number(from).number(to).flag(opens).flag(closes);
     int code = lossy ? LOSSY : doubt == Doubt.NONE ? 0 : LOSSY + DOUBTS.indexOf(doubt);

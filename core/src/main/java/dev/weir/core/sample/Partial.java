@@ -159,7 +159,7 @@ public final class Partial {
 
   /** Whether it says that input was lost or is withdrawn, which no other partial may say. */
   public boolean reportsLoss() {
-    return spans().stream().anyMatch(span -> span.lossy() || span.voidsWindow());
+    return spans().stream().anyMatch(OffsetSpan::reportsLoss);
   }
 
   public EventCounts counts() {

@@ -11,6 +11,7 @@ import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.loss.InputLoss;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
@@ -109,6 +110,49 @@ class MergerTest {
 
     assertThat(sum(0).estimate()).isEqualTo(Toy.sum(0, 10));
     assertThat(answer(0).reasons()).contains(Result.Reason.MISSING_INPUT);
+  }
+
+  @Test
+  void theNoteOfALostWithdrawalDoesWhatItWouldHaveDone() {
+    send(0, 1, 0, 20, true, true);
+    send(0, 0, 0, 10, true, true);
+    assertThat(sum(0).isExact()).isTrue();
+
+    merger.hearOfLoss(noteOf(lossIn(1)));
+
+    assertThat(due(window(1) + 20)).contains(window(0));
+    assertThat(sum(0).estimate()).isEqualTo(Toy.sum(0, 10));
+    assertThat(result(0).eventsMissing()).isEmpty();
+    assertThat(answer(0).reasons()).contains(Result.Reason.MISSING_INPUT);
+  }
+
+  @Test
+  void aNoteChangesNothingIfItsPartialComesTooWhicheverIsFirst() {
+    send(0, 0, 0, 10, true, true);
+    merger.hearOfLoss(noteOf(lossIn(1)));
+    merger.accept(lossIn(1), 1, window(1));
+    var readAgain = new OffsetSpan(1, 0, 7, true, true, true);
+    merger.accept(Toy.partial(100, window(0), readAgain), 2, window(1));
+    merger.hearOfLoss(noteOf(lossIn(1)));
+
+    assertThat(merger.draft(window(0)).decision().partials()).contains(0L, 100L);
+  }
+
+  @Test
+  void aPartialThatIsLeftOutStillShowsItsLoss() {
+    sendWhole(0);
+
+    merger.leaveOut(lossIn(1), 2);
+
+    assertThat(sum(0).isExact()).isFalse();
+  }
+
+  private static Partial lossIn(int partition) {
+    return Toy.partial(99, window(0), new OffsetSpan(partition, 0, 0, true, true, true));
+  }
+
+  private static LossNote noteOf(Partial partial) {
+    return LossNote.parse(LossNote.of(partial.header()).orElseThrow().toBytes()).orElseThrow();
   }
 
   @Test

@@ -41,9 +41,9 @@ public final class ForgottenTransactions {
     List<String> writers = new ArrayList<>();
     for (JobManifest version : history.unfinished()) {
       TopicNames own = topics.ofVersion(version.jobVersion());
-      writers.add(WriterIds.nameOfMergers(own, shard));
+      writers.add(WriterIds.nameOfMergers(own, version.coordinators(), shard));
     }
-    writers.add(WriterIds.nameOfLateMarkers(topics, shard));
+    writers.add(WriterIds.nameOfLateMarkers(topics, history.latest().coordinators(), shard));
     if (shard == 0) {
       writers.add(WriterIds.nameOfComposers(topics, false));
       writers.add(topics.composerTransactionalId(true));

@@ -74,7 +74,7 @@ public final class MisplacedPartitions {
     List<TopicPartitionInfo> log = described.get(TopicNames.TRANSACTION_LOG).partitions();
     Map<String, List<Integer>> found = new TreeMap<>();
     for (TopicPartition each : written) {
-      String id = WriterIds.nameOfMergers(own, each.partition());
+      String id = WriterIds.nameOfMergers(own, version.coordinators(), each.partition());
       List<Node> home =
           log.get(KafkaInternalRules.transactionLogPartition(id, log.size())).replicas();
       if (described.get(each.topic()).partitions().stream()

@@ -26,11 +26,12 @@ public final class WriterIds {
 
   /** The id of a shard's mergers. */
   public static TransactionalId ofMergers(
-      KafkaSettings kafka, Admin admin, TopicNames topics, int shard) {
+      KafkaSettings kafka, Admin admin, TopicNames job, JobManifest version, int shard) {
+    TopicNames topics = version.namesIn(job);
     return new TransactionalId(
         kafka,
         admin,
-        nameOfMergers(topics, shard),
+        nameOfMergers(topics, version.coordinators(), shard),
         Stream.of(topics.ledger(), topics.decisions(), topics.results(), topics.panes())
             .map(topic -> new TopicPartition(topic, shard))
             .toList());
@@ -46,7 +47,7 @@ public final class WriterIds {
         versions
             .subList(Math.max(0, topics.jobVersion() - 1 - PREDECESSORS), topics.jobVersion())
             .stream()
-            .map(each -> ofMergers(kafka, admin, each.namesIn(topics), shard))
+            .map(each -> ofMergers(kafka, admin, topics, each, shard))
             .toList();
     TransactionalId own = ids.get(ids.size() - 1);
     own.succeed(ids.subList(0, ids.size() - 1));
@@ -54,17 +55,28 @@ public final class WriterIds {
   }
 
   /** All versions share the results topic, which was placed beside the first one's coordinator. */
-  static String nameOfMergers(TopicNames topics, int shard) {
+  public static String nameOfMergers(TopicNames topics, List<Integer> coordinators, int shard) {
     String name = topics.transactionalId(shard);
-    return topics.jobVersion() > 1
-        ? withHashOf(topics.ofVersion(1).transactionalId(shard), name + ".")
-        : name;
+    int hash = hashOfShard(topics, coordinators, shard);
+    return topics.jobVersion() == 1 && hash == name.hashCode() ? name : withHash(hash, name + ".");
+  }
+
+  /**
+   * The number of a partition of the transaction log is a hash code that chooses it. Shard 0 keeps
+   * that of its plain name, so that different jobs begin at different brokers.
+   */
+  private static int hashOfShard(TopicNames topics, List<Integer> coordinators, int shard) {
+    return shard == 0 || coordinators.isEmpty()
+        ? topics.ofVersion(1).transactionalId(shard).hashCode()
+        : coordinators.get(shard % coordinators.size());
   }
 
   /** The composer of results writes to shard 0's partitions, so it needs their coordinator. */
   public static String nameOfComposers(TopicNames topics, boolean ofRecounts) {
     String name = topics.composerTransactionalId(ofRecounts);
-    return !ofRecounts ? withHashOf(topics.ofVersion(1).transactionalId(0), name + ".") : name;
+    return !ofRecounts
+        ? withHash(topics.ofVersion(1).transactionalId(0).hashCode(), name + ".")
+        : name;
   }
 
   /** So does the publisher of queries that drop copies. */
@@ -74,16 +86,16 @@ public final class WriterIds {
 
   /** The id of those who mark a shard's late results, beside the coordinator of its mergers. */
   public static TransactionalId ofLateMarkers(
-      KafkaSettings kafka, Admin admin, TopicNames topics, int shard) {
+      KafkaSettings kafka, Admin admin, TopicNames topics, List<Integer> coordinators, int shard) {
     return new TransactionalId(
         kafka,
         admin,
-        nameOfLateMarkers(topics, shard),
+        nameOfLateMarkers(topics, coordinators, shard),
         List.of(new TopicPartition(topics.results(), shard)));
   }
 
-  static String nameOfLateMarkers(TopicNames topics, int shard) {
-    return sibling(topics.ofVersion(1).transactionalId(shard), "late");
+  static String nameOfLateMarkers(TopicNames topics, List<Integer> coordinators, int shard) {
+    return sibling(nameOfMergers(topics.ofVersion(1), coordinators, shard), "late");
   }
 
   /** The id of those who change a job from the given version to the next. */
@@ -112,9 +124,9 @@ public final class WriterIds {
                 topics.recountTransactionalId(),
                 topics.alertTransactionalId()));
     for (int shard = 0; shard < history.latest().shards(); shard++) {
-      names.add(nameOfLateMarkers(topics, shard));
+      names.add(nameOfLateMarkers(topics, history.latest().coordinators(), shard));
       for (JobManifest version : history.unfinished()) {
-        names.add(nameOfMergers(version.namesIn(topics), shard));
+        names.add(nameOfMergers(version.namesIn(topics), version.coordinators(), shard));
       }
     }
     TransactionalId.fenceUsed(admin, names);
@@ -125,12 +137,11 @@ public final class WriterIds {
    * beside which the shard's topics were placed.
    */
   static String sibling(String name, String label) {
-    return withHashOf(name, name + "." + label + ".");
+    return withHash(name.hashCode(), name + "." + label + ".");
   }
 
-  private static String withHashOf(String model, String stem) {
-    long rest =
-        Integer.toUnsignedLong(model.hashCode() - (stem + "A".repeat(HASH_DIGITS)).hashCode());
+  private static String withHash(int hash, String stem) {
+    long rest = Integer.toUnsignedLong(hash - (stem + "A".repeat(HASH_DIGITS)).hashCode());
     char[] digits = new char[HASH_DIGITS];
     for (int i = HASH_DIGITS - 1; i >= 0; i--, rest /= 31) {
       digits[i] = (char) ('A' + rest % 31);

@@ -48,6 +48,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * @param kept the traits that it has taken over from the version before; see {@link #traits}
  * @param topicsOf the earlier version whose topics it uses; 0 if it has its own
  * @param moved whether the job came to this cluster with it, so that no earlier version ran here
+ * @param coordinators by shard, the partition of Kafka's transaction log that its writers use.
+ *     Later shards repeat the list. It is the same in all of a job's versions on one cluster, and
+ *     is empty if that is left to the hash codes of their plain names
  */
 public record JobManifest(
     @JsonProperty("job_file") String jobFile,
@@ -62,7 +65,8 @@ public record JobManifest(
     @JsonInclude(JsonInclude.Include.NON_NULL) InputPartitions inputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<JobTrait> kept,
     @JsonProperty("topics_of") @JsonInclude(JsonInclude.Include.NON_DEFAULT) int topicsOf,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moved) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean moved,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> coordinators) {
 
   /**
    * Says that windows are cut at recorded offsets, since brokers did not stamp the input when the
@@ -98,6 +102,7 @@ public record JobManifest(
         kept == null || kept.isEmpty()
             ? Set.of()
             : Collections.unmodifiableSet(EnumSet.copyOf(kept));
+    coordinators = coordinators == null ? List.of() : List.copyOf(coordinators);
   }
 
   /** One that has kept no traits. */
@@ -125,7 +130,8 @@ public record JobManifest(
         inputs,
         null,
         0,
-        false);
+        false,
+        null);
   }
 
   /** The first version of a new job. */
@@ -209,7 +215,26 @@ public record JobManifest(
         table,
         kept,
         topicsOf,
-        moved);
+        moved,
+        coordinators);
+  }
+
+  public JobManifest coordinatedBy(List<Integer> partitions) {
+    return new JobManifest(
+        jobFile,
+        firstWindowMs,
+        seed,
+        shards,
+        inputId,
+        format,
+        arrival,
+        jobVersion,
+        pinned,
+        inputs,
+        kept,
+        topicsOf,
+        moved,
+        partitions);
   }
 
   /** Whether it follows no broker's stamps at all. */
@@ -235,7 +260,8 @@ public record JobManifest(
         inputs,
         kept,
         topicsOf,
-        moved);
+        moved,
+        coordinators);
   }
 
   /** The version that follows this one from a time on. */
@@ -253,7 +279,8 @@ public record JobManifest(
         inputs,
         null,
         0,
-        false);
+        false,
+        coordinators);
   }
 
   /** The same, using the topics that an earlier version does. */
@@ -271,7 +298,8 @@ public record JobManifest(
         inputs,
         kept,
         earlier.topicsOf > 0 ? earlier.topicsOf : earlier.jobVersion,
-        moved);
+        moved,
+        coordinators);
   }
 
   /** What another cluster keeps of a version that is over. Its partitions mean nothing there. */
@@ -289,7 +317,8 @@ public record JobManifest(
         null,
         kept,
         jobVersion > 1 ? 1 : 0,
-        false);
+        false,
+        null);
   }
 
   /**
@@ -299,8 +328,8 @@ public record JobManifest(
   public JobManifest movedAs(int number, long fromMs, long newSeed) {
     Set<JobTrait> traits = isOfEarlierFormat() ? EarlierFormats.get().traitsAfter(this) : kept;
     return new JobManifest(
-        jobFile, fromMs, newSeed, shards, null, FORMAT, null, number, pinned, null, traits, 1,
-        true);
+        jobFile, fromMs, newSeed, shards, null, FORMAT, null, number, pinned, null, traits, 1, true,
+        null);
   }
 
   /** Its names, given those of any version of the job. */
@@ -323,7 +352,8 @@ public record JobManifest(
         inputs,
         kept,
         topicsOf,
-        moved);
+        moved,
+        coordinators);
   }
 
   public JobManifest keeping(Set<JobTrait> traits) {
@@ -340,7 +370,8 @@ public record JobManifest(
         inputs,
         traits,
         topicsOf,
-        moved);
+        moved,
+        coordinators);
   }
 
   /** How it differs from what its text gives as a new file. */
@@ -401,7 +432,8 @@ public record JobManifest(
         inputs,
         kept,
         topicsOf,
-        moved);
+        moved,
+        coordinators);
   }
 
   /**

@@ -56,7 +56,11 @@ final class ShardLateMarker {
     position = fromOffset;
     id =
         WriterIds.ofLateMarkers(
-            context.kafka(), context.admin(), context.topics(), partition.partition());
+            context.kafka(),
+            context.admin(),
+            context.topics(),
+            context.manifest().coordinators(),
+            partition.partition());
     writer = new FencedWriter(context.kafka().patient(), id, () -> WriterTimeouts.OF_RESULTS);
   }
 

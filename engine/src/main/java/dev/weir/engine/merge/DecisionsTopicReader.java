@@ -34,7 +34,7 @@ import org.apache.kafka.common.TopicPartition;
 public final class DecisionsTopicReader implements AutoCloseable {
 
   /** A record about a window is stamped after its start, but for the skew between brokers. */
-  private static final long SKEW_MS = 120_000;
+  static final long SKEW_MS = 120_000;
 
   private final KafkaSettings kafka;
   private final Admin admin;

@@ -91,7 +91,7 @@ public final class JobVersionSealer {
     topics = version.namesIn(new TopicNames(job.namespace()));
     publishers =
         IntStream.range(0, version.shards())
-            .mapToObj(shard -> WriterIds.ofMergers(kafka, admin, topics, shard))
+            .mapToObj(shard -> WriterIds.ofMergers(kafka, admin, topics, version, shard))
             .toList();
     formerWriters =
         version.isOfEarlierFormat() ? EarlierFormats.get().formerWriters(version, job) : List.of();

@@ -13,6 +13,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.SumsSpool;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.slice.ShardGaps;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -75,6 +77,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final ShardInput input;
   private final WindowOffsetLookups offsetLookups;
   private final DecisionLookups decisionLookups;
+  private final LossNoteLookup lossNotes = new LossNoteLookup(this::searchLossNotes);
   private final ClosingTurns turns;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
@@ -182,7 +185,27 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Optional<InputStatus> inputStatus() {
-    return input.status();
+    wantNotesIfMissed();
+    return input.status().filter(any -> !lossNotes.isPending());
+  }
+
+  private void wantNotesIfMissed() {
+    if (consumer.takeMayHaveMissed()) {
+      lossNotes.want();
+    }
+  }
+
+  private CompletableFuture<List<LossNote>> searchLossNotes() {
+    return LossNoteLookup.search(
+        enteredAt(consumer.partialsSource()),
+        context.manifest(),
+        new TopicPartition(context.topics().decisions(), shard),
+        consumer.owedRecordsFromMs());
+  }
+
+  /** For a client that should first ask a broker that is known to be alive, if there is one. */
+  private KafkaSettings enteredAt(Node alive) {
+    return alive == null ? context.kafka() : context.kafka().at(KafkaInternalRules.address(alive));
   }
 
   @Override
@@ -223,6 +246,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       receipts.settle(Math.min(timeoutMs, RECEIPT_POLL_MS));
     }
     consumer.poll(confirms ? 0 : timeoutMs, unconfirmedClaim != NONE, listener);
+    wantNotesIfMissed();
+    lossNotes.step(listener::lossNoted);
     if (!writer.holdsClaim()) {
       unconfirmedClaim = NONE;
     } else if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
@@ -240,9 +265,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       context.history().refresh(); // The lost ledger may have been sealed, or be another job's.
     }
     // The broker that has just taken the claim is alive, which others may not be.
-    Node leader = consumer.leaderIn(ledgerLeaders());
-    KafkaSettings kafka =
-        leader == null ? context.kafka() : context.kafka().at(KafkaInternalRules.address(leader));
+    KafkaSettings kafka = enteredAt(consumer.leaderIn(ledgerLeaders()));
     var recovery =
         new LedgerRecovery(
             PartitionTail.readersOf(kafka), context.manifest(), context.compiled().job(), shard);

@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * <p>A partition leader that is cut off from its cluster is deposed without knowing it. It fails
  * every write, so producers find its successor. But it goes on answering fetches, with nothing new,
  * so a consumer never would: it has to be {@linkplain #savedBy told}.
+ *
+ * <p>The partials' log may lose its tail whenever its leader's epoch changes, and then uses those
+ * offsets again. So it says when it {@linkplain #takeMayHaveMissed may have missed} some.
  */
 final class ShardConsumer implements AutoCloseable {
 
@@ -46,6 +49,8 @@ final class ShardConsumer implements AutoCloseable {
 
   /** A poll that brings less than this has most likely left nothing at the broker. */
   private static final int LARGE_POLL_BYTES = 64 << 10;
+
+  private static final int NOTHING_READ = Integer.MIN_VALUE;
 
   private static final Map<String, Object> SETTINGS =
       Map.ofEntries(
@@ -67,6 +72,11 @@ final class ShardConsumer implements AutoCloseable {
 
   private Node restartedFrom;
   private Node partialsLeader;
+
+  private int partialsEpoch = NOTHING_READ;
+  private long nextPartial;
+  private boolean mayHaveMissed;
+  private boolean wentBackTooFar;
   private long polledBytes;
   private long waitedNs;
 
@@ -154,6 +164,7 @@ final class ShardConsumer implements AutoCloseable {
 
   void followPartials(long offset) {
     partialsReader.readFrom(partials, offset);
+    nextPartial = offset;
     followsPartials = true;
   }
 
@@ -169,10 +180,11 @@ final class ShardConsumer implements AutoCloseable {
             record -> inLedger(record, listener),
             record -> {
               long takenNs = System.nanoTime();
+              noteContinuity(record);
               inPartials(record, listener);
               waitedNs -= System.nanoTime() - takenNs;
             },
-            offset -> listener.partial(Optional.empty(), offset));
+            offset -> inPartials(Optional.empty(), offset, listener));
     long beganNs = System.nanoTime();
     Duration wait = Duration.ofMillis(timeoutMs);
     boolean awaitsLedger = !followsPartials || awaitsClaim;
@@ -183,6 +195,40 @@ final class ShardConsumer implements AutoCloseable {
           partialsReader.step(sink, awaitsLedger || polledBytes > 0 ? Duration.ZERO : wait);
     }
     waitedNs += System.nanoTime() - beganNs;
+    if (wentBackTooFar) {
+      long end = partialsReader.end(partials);
+      followPartials(partialsReader.offsetAt(partials, owedRecordsFromMs()).orElse(end));
+      wentBackTooFar = false;
+    }
+  }
+
+  /** A consumer whose offset is past the end starts again from the oldest of hours of partials. */
+  private void noteContinuity(ConsumerRecord<byte[], byte[]> record) {
+    boolean wentBack = record.offset() < nextPartial;
+    wentBackTooFar |= wentBack && record.timestamp() < owedRecordsFromMs();
+    int epoch = record.leaderEpoch().orElse(-1);
+    mayHaveMissed |= wentBack || epoch != partialsEpoch;
+    partialsEpoch = epoch;
+    nextPartial = record.offset() + 1;
+  }
+
+  /** No record about an unpublished window is stamped before this. */
+  long owedRecordsFromMs() {
+    long oldestMs =
+        ledger.last().map(PublicationLedger::settledBeforeMs).orElse(version.firstWindowMs());
+    return oldestMs - DecisionsTopicReader.SKEW_MS;
+  }
+
+  /** Whether, since the last call, it has read past a place at which partials may be lacking. */
+  boolean takeMayHaveMissed() {
+    boolean may = mayHaveMissed;
+    mayHaveMissed = false;
+    return may;
+  }
+
+  /** The broker that it reads partials from, or null if it knows none. */
+  Node partialsSource() {
+    return leaderIn(partialsReader.knownLeaders(partials.topic()));
   }
 
   /** How long its polls have taken in all, but for the listener's work on partials. */
@@ -216,7 +262,12 @@ final class ShardConsumer implements AutoCloseable {
     } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
       LargestEventsReport.parse(record.value()).ifPresent(listener::recounted);
     } else {
-      listener.partial(Partial.parse(record.value()), record.offset());
+      inPartials(Partial.parse(record.value()), record.offset(), listener);
     }
+  }
+
+  private void inPartials(Optional<Partial> partial, long offset, ShardLog.Listener listener) {
+    mayHaveMissed |= partial.isEmpty();
+    listener.partial(partial, offset);
   }
 }

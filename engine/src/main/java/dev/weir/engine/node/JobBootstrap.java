@@ -337,7 +337,8 @@ final class JobBootstrap {
                   options.seed(),
                   shards,
                   inputId())
-              .withInputs(numbering());
+              .withInputs(numbering())
+              .coordinatedBy(persist(() -> ownTopics.evenCoordinators(topics, shards)));
       List<String> cut = InputTopicFacts.namesByArrival(inputs);
       if (!cut.isEmpty()) {
         boolean takesAll =

@@ -39,6 +39,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,8 +99,12 @@ final class JobTopicMaintainer {
    * @throws SetupException with the command to run, if Kafka refuses
    */
   void ensure(TopicNames topics, List<TopicSpec> specs) {
+    ensure(topics, List.of(), specs);
+  }
+
+  private void ensure(TopicNames topics, List<Integer> coordinators, List<TopicSpec> specs) {
     TopicReplicaPlacement placement =
-        new TopicReplicaPlacement(admin, topics, brokers, inputReplicas);
+        new TopicReplicaPlacement(admin, topics, coordinators, brokers, inputReplicas);
     ownership.requireOwn(specs);
     Set<String> existing = await(admin.listTopics().names());
     List<TopicSpec> absent = specs.stream().filter(s -> !existing.contains(s.name())).toList();
@@ -133,6 +138,12 @@ final class JobTopicMaintainer {
     }
   }
 
+  /** What a new job's manifest should say, so that its shards are spread evenly. */
+  List<Integer> evenCoordinators(TopicNames topics, int shards) {
+    return new TopicReplicaPlacement(admin, topics, List.of(), brokers, inputReplicas)
+        .evenCoordinators(shards);
+  }
+
   TopicOwnership ownership() {
     return ownership;
   }
@@ -143,11 +154,15 @@ final class JobTopicMaintainer {
    */
   void ensure(JobManifest version, Job job) {
     TopicNames topics = version.namesIn(new TopicNames(job.namespace()));
-    ensure(topics, specsOf(topics, job, version.shards(), version::isByArrival));
+    ensure(
+        topics,
+        version.coordinators(),
+        specsOf(topics, job, version.shards(), version::isByArrival));
     if (!job.composes() && version.jobVersion() > 1) {
       Set<String> existing = await(admin.listTopics().names());
       ensure(
           topics,
+          version.coordinators(),
           TopicSpec.ofComposers(topics, version.shards()).stream()
               .filter(spec -> existing.contains(spec.name()))
               .toList());
@@ -175,7 +190,8 @@ final class JobTopicMaintainer {
     return List.copyOf(specs);
   }
 
-  private void create(TopicReplicaPlacement placement, List<TopicSpec> specs) {
+  private void create(TopicReplicaPlacement placement, List<TopicSpec> all) {
+    List<TopicSpec> specs = all.stream().filter(spec -> !createsAsPairs(placement, spec)).toList();
     if (specs.isEmpty()) {
       return;
     }
@@ -185,6 +201,31 @@ final class JobTopicMaintainer {
     for (TopicSpec spec : specs) {
       refusalOf(replies.get(spec.name()))
           .ifPresent(refusal -> createNearest(spec, forms.get(spec.name()), refusal));
+    }
+  }
+
+  /**
+   * Gives a topic two replicas if it should have them, and the cluster allows all that goes with
+   * that. With less, one broker's death would stop it.
+   */
+  private boolean createsAsPairs(TopicReplicaPlacement placement, TopicSpec spec) {
+    Map<Integer, List<Integer>> pairs = placement.pairsFor(spec);
+    if (pairs.size() < spec.partitions()) {
+      return false;
+    }
+    Map<String, String> settings = new HashMap<>(spec.settings());
+    settings.putAll(TopicSpec.OF_TWO_REPLICAS);
+    var topic = new NewTopic(spec.name(), pairs).configs(settings);
+    try {
+      Optional<ApiException> refusal = refusalOf(createAndRecord(List.of(topic)).get(spec.name()));
+      refusal.ifPresent(
+          why -> LOG.info("Topic {} cannot have two replicas: {}", spec.name(), why.getMessage()));
+      return refusal.isEmpty();
+    } catch (RetriableException e) {
+      if (e.getCause() instanceof InvalidReplicationFactorException) {
+        return false;
+      }
+      throw e;
     }
   }
 
@@ -285,7 +326,9 @@ final class JobTopicMaintainer {
       setWhatWasLeftOut(topics, spec, config);
       int replicas = partitions.get(0).replicas().size();
       int wanted = Math.min(TopicReplicaPlacement.MOST_REPLICAS, inputReplicas);
-      if (replicas < wanted && !spec.name().equals(topics.clock())) {
+      if (replicas < wanted
+          && !spec.name().equals(topics.clock())
+          && !spec.isContentWith(replicas, name -> valueOf(config, name).orElse(null))) {
         shortcomings.put(
             spec.name(),
             "Topic %s has only %d of the %d replicas that it should. Add some with kafka-reassign-partitions.sh."

@@ -302,7 +302,8 @@ final class JobVersionPipelines implements WorkerThread.Task, UniquePublisher.Ho
    */
   private static void completeLastCommits(NodeContext context) {
     for (int shard = 0; shard < context.manifest().shards(); shard++) {
-      WriterIds.ofMergers(context.kafka(), context.admin(), context.topics(), shard)
+      WriterIds.ofMergers(
+              context.kafka(), context.admin(), context.topics(), context.manifest(), shard)
           .endLastTransaction();
     }
   }

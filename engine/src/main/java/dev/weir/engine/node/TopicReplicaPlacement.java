@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.failover.WriterIds;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.log.KafkaInternalRules;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -26,10 +28,18 @@ final class TopicReplicaPlacement {
 
   private final Admin admin;
   private final TopicNames topics;
+  private final List<Integer> coordinators;
   private final List<Integer> brokers;
   private final int replicas;
 
-  TopicReplicaPlacement(Admin admin, TopicNames topics, List<Integer> brokers, int inputReplicas) {
+  /** The coordinators are as in the job's manifest. */
+  TopicReplicaPlacement(
+      Admin admin,
+      TopicNames topics,
+      List<Integer> coordinators,
+      List<Integer> brokers,
+      int inputReplicas) {
+    this.coordinators = coordinators;
     this.admin = admin;
     this.topics = topics;
     this.brokers = brokers;
@@ -85,18 +95,59 @@ final class TopicReplicaPlacement {
     return homes;
   }
 
+  /** Two of the replicas of each shard's ledger; empty unless the topic is better off with two. */
+  Map<Integer, List<Integer>> pairsFor(TopicSpec spec) {
+    Map<Integer, List<Integer>> pairs = new HashMap<>();
+    if (spec.mayLoseRecords()) {
+      List<TopicPartitionInfo> ledger = partitionsOf(topics.ledger());
+      if (ledger.stream().allMatch(each -> each.replicas().size() > 2)) {
+        ledger.forEach(each -> pairs.put(each.partition(), pairOf(each.replicas())));
+      }
+    }
+    return pairs;
+  }
+
+  /**
+   * The leader and its successor, so that partials and ledger also fail over to one broker. But a
+   * follower in another rack comes first.
+   */
+  static List<Integer> pairOf(List<Node> home) {
+    Node leader = home.get(0);
+    Node follower =
+        home.stream()
+            .filter(
+                each -> leader.hasRack() && each.hasRack() && !each.rack().equals(leader.rack()))
+            .findFirst()
+            .filter(any -> home.get(1).hasRack())
+            .orElse(home.get(1));
+    return List.of(leader.id(), follower.id());
+  }
+
   /**
    * The replicas of the partitions that a topic gains when shards are raised; none if Kafka may
    * choose.
    */
   List<List<Integer>> homesOfNewShards(TopicSpec spec, List<TopicPartitionInfo> existing) {
+    int copies = existing.get(0).replicas().size();
+    boolean isPaired = spec.mayLoseRecords() && copies == 2 && replicas > 2;
     boolean isPlaced =
-        topics.jobVersion() > 1
-            && followsLedger(spec)
-            && existing.get(0).replicas().size() == replicas;
-    Map<Integer, List<Integer>> homes =
-        isPlaced ? coordinatorReplicas(spec.partitions()) : Map.of();
-    return IntStream.range(existing.size(), homes.size()).mapToObj(homes::get).toList();
+        topics.jobVersion() > 1 && followsLedger(spec) && (isPaired || copies == replicas);
+    return (isPlaced ? coordinatorsOf(spec.partitions()) : List.<TopicPartitionInfo>of())
+        .stream()
+            .skip(existing.size())
+            .map(home -> isPaired ? pairOf(home.replicas()) : replicasOf(home))
+            .toList();
+  }
+
+  /** For the manifest of a new job. */
+  List<Integer> evenCoordinators(int shards) {
+    List<TopicPartitionInfo> log = brokers.size() > 1 ? transactionLog() : List.of();
+    return log.isEmpty()
+        ? List.of()
+        : EvenCoordinators.choose(
+            log.stream().map(TopicReplicaPlacement::replicasOf).toList(),
+            coordinatorOf(0, log).partition(),
+            shards);
   }
 
   /**
@@ -105,24 +156,36 @@ final class TopicReplicaPlacement {
    * so a split between two brokers cannot come between them.
    */
   private Map<Integer, List<Integer>> coordinatorReplicas(int shards) {
+    Map<Integer, List<Integer>> homes = new HashMap<>();
+    coordinatorsOf(shards).forEach(each -> homes.put(homes.size(), replicasOf(each)));
+    return homes;
+  }
+
+  private List<TopicPartitionInfo> coordinatorsOf(int shards) {
+    List<TopicPartitionInfo> log = transactionLog();
+    return IntStream.range(0, log.isEmpty() ? 0 : shards)
+        .mapToObj(shard -> coordinatorOf(shard, log))
+        .toList();
+  }
+
+  private TopicPartitionInfo coordinatorOf(int shard, List<TopicPartitionInfo> log) {
+    String id = WriterIds.nameOfMergers(topics, coordinators, shard);
+    return log.get(KafkaInternalRules.transactionLogPartition(id, log.size()));
+  }
+
+  /** Empty if it is hidden, or has another number of replicas than the job's topics should. */
+  private List<TopicPartitionInfo> transactionLog() {
     for (int attempt = 0; attempt < TRANSACTION_LOG_ATTEMPTS; attempt++) {
       try {
         List<TopicPartitionInfo> log = partitionsOf(TopicNames.TRANSACTION_LOG);
-        Map<Integer, List<Integer>> homes = new HashMap<>();
-        for (int shard = 0; shard < shards; shard++) {
-          int partition =
-              KafkaInternalRules.transactionLogPartition(
-                  topics.ofVersion(1).transactionalId(shard), log.size());
-          homes.put(shard, replicasOf(log.get(partition)));
-        }
-        return homes.get(0).size() == replicas ? homes : Map.of();
+        return log.get(0).replicas().size() == replicas ? log : List.of();
       } catch (UnknownTopicOrPartitionException notMadeYet) {
         WorkerThread.rest(50);
       } catch (ApiException refused) {
         break;
       }
     }
-    return Map.of();
+    return List.of();
   }
 
   private List<TopicPartitionInfo> partitionsOf(String topic) {

@@ -7,6 +7,7 @@ import dev.weir.core.read.SaveDelay;
 import dev.weir.core.read.SaveTimer;
 import dev.weir.core.recount.SchemaMiss;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.NodeContext;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Saves a reader thread's output in the order that makes every crash safe: the sampling record, so
- * that no result can rest on a partial that replay could not make again; then the partials; then
- * the checkpoints.
+ * that no result can rest on a partial that replay could not make again; then any {@link LossNote};
+ * then the partials; then the checkpoints.
  */
 final class KafkaReaderOutbox implements Reader.Outbox {
 
@@ -42,6 +44,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     final long bytes;
     final AtomicInteger unacknowledged = new AtomicInteger();
     volatile boolean refused;
+    boolean isLossNoted;
     final List<Runnable> then = new ArrayList<>();
 
     PendingOutput(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
@@ -161,7 +164,8 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     sendWhatFits();
     while (!savingSamplingRecord.isEmpty()
         && savingSamplingRecord.peek().unacknowledged.get() == 0
-        && (!savingSamplingRecord.peek().showsLoss() || mayRecordLoss.getAsBoolean())) {
+        && (!savingSamplingRecord.peek().showsLoss() || mayRecordLoss.getAsBoolean())
+        && !beginsToNoteLoss(savingSamplingRecord.peek())) {
       PendingOutput pending = savingSamplingRecord.remove();
       savingPartials.add(pending);
       int shards = pending.refused ? 0 : pending.output.partials().size();
@@ -181,6 +185,22 @@ final class KafkaReaderOutbox implements Reader.Outbox {
       timeSave(pending.output.samplingRecord().header().windowMs());
       pending.then.forEach(Runnable::run);
     }
+  }
+
+  /** Sends an output's note to every shard, if it has one that is not sent yet. */
+  private boolean beginsToNoteLoss(PendingOutput pending) {
+    Optional<LossNote> note = LossNote.of(pending.output.samplingRecord().header());
+    if (note.isEmpty() || pending.isLossNoted) {
+      return false;
+    }
+    pending.isLossNoted = true;
+    byte[] value = note.get().toBytes();
+    int shards = context.manifest().shards();
+    pending.unacknowledged.addAndGet(shards);
+    for (int shard = 0; shard < shards; shard++) {
+      write(pending, context.topics().decisions(), shard, TopicNames.lossNoteKey(), value);
+    }
+    return true;
   }
 
   private void timeSave(long windowMs) {

@@ -9,6 +9,7 @@ import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.JobTrait;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.kafka.JobIdHeader;
@@ -23,11 +24,14 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 
 class ShardConsumerTest {
@@ -37,6 +41,8 @@ class ShardConsumerTest {
       new JobManifest("", 0, 7, 1, "id").keeping(Set.of(JobTrait.UNNAMED_RECORDS));
   private static final Node DEPOSED = new Node(1, "deposed", 9092);
   private static final Node SUCCESSOR = new Node(2, "successor", 9092);
+
+  private static final long FIRST_OWED_OFFSET = 7000;
 
   private final List<String> claimants = new ArrayList<>();
   private final List<LargestEventsReport> recounts = new ArrayList<>();
@@ -231,6 +237,49 @@ class ShardConsumerTest {
     assertThat(recounts).containsExactly(sent);
   }
 
+  @Test
+  void partialsMayHaveBeenMissedAtTheStartAndInEachNewEpoch() {
+    log.followPartials(40);
+
+    assertThat(mayHaveMissedAfter(40, 3, 0)).isTrue();
+    assertThat(mayHaveMissedAfter(41, 3, 0)).isFalse();
+    assertThat(mayHaveMissedAfter(42, 5, 0)).isTrue();
+  }
+
+  @Test
+  void aConsumerThatFallsBackToTheOldestPartialsSkipsThoseOfPublishedWindows() {
+    var partials = new TopicPartition(TOPICS.partials(), 0);
+    hearLedger(0, PublicationLedger.startingAt(3_600_000).toBytes());
+    log.followPartials(9000);
+    var consumer = partialsReaders.get("any:9092");
+    consumer.updateEndOffsets(Map.of(partials, 8000L));
+    consumer.seek(partials, 0);
+
+    assertThat(mayHaveMissedAfter(0, 3, 1000)).isTrue();
+
+    assertThat(consumer.position(partials)).isEqualTo(FIRST_OWED_OFFSET);
+  }
+
+  private boolean mayHaveMissedAfter(long offset, int epoch, long stampMs) {
+    byte[] value = new LargestEventsReport(List.of()).toBytes();
+    var record =
+        new ConsumerRecord<>(
+            TOPICS.partials(),
+            0,
+            offset,
+            stampMs,
+            TimestampType.LOG_APPEND_TIME,
+            0,
+            0,
+            TopicNames.largestEventsKey(),
+            value,
+            new RecordHeaders(),
+            Optional.of(epoch));
+    partialsReaders.get("any:9092").addRecord(record);
+    log.poll(0, false, new Ear());
+    return log.takeMayHaveMissed();
+  }
+
   private void hearLedger(long offset, byte[] value) {
     byte[] key = ShardLedgers.KIND.stateKey().getBytes(UTF_8);
     ledgerReaders
@@ -240,7 +289,15 @@ class ShardConsumerTest {
   }
 
   private TopicReader readerFrom(String address) {
-    var consumer = new MockConsumer<byte[], byte[]>("earliest");
+    var consumer =
+        new MockConsumer<byte[], byte[]>("earliest") {
+          @Override
+          public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+              Map<TopicPartition, Long> times, Duration patience) {
+            return Map.of(
+                times.keySet().iterator().next(), new OffsetAndTimestamp(FIRST_OWED_OFFSET, 0));
+          }
+        };
     if (readersMade++ % 2 == 0) {
       asked.add(address);
       ledgerReaders.put(address, consumer);
@@ -279,6 +336,9 @@ class ShardConsumerTest {
     public void recounted(LargestEventsReport recount) {
       recounts.add(recount);
     }
+
+    @Override
+    public void lossNoted(LossNote note) {}
 
     @Override
     public void partial(Optional<Partial> partial, long offset) {

@@ -19,7 +19,8 @@ class HalfStartedClusterTest {
 
   @Test
   void aNewJobIsReplicatedLikeItsInputThoughOneBrokerIsUp() {
-    var placement = new TopicReplicaPlacement(null, new TopicNames("job"), List.of(1), 3);
+    var placement =
+        new TopicReplicaPlacement(null, new TopicNames("job"), List.of(), List.of(1), 3);
 
     assertThat(placement.replicas()).isEqualTo(3);
     assertThat(placement.leastInSync()).isEqualTo(2);

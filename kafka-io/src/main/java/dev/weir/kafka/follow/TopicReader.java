@@ -26,6 +26,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -278,6 +279,9 @@ public final class TopicReader implements AutoCloseable {
     Iterable<ConsumerRecord<byte[], byte[]>> records;
     try {
       records = pollProvenLeaders(wait);
+    } catch (CorruptRecordException e) {
+      dropFetches();
+      throw e;
     } catch (KafkaException e) {
       records = atDamage.apply(blamedBy(e));
     }
@@ -288,6 +292,18 @@ public final class TopicReader implements AutoCloseable {
       each.accept(record);
     }
     return bytes;
+  }
+
+  /**
+   * A broker sends from its log's pages, so a log that is cut back meanwhile arrives as zeros. The
+   * consumer would keep that answer, and fail on it at every poll.
+   */
+  private void dropFetches() {
+    Set<TopicPartition> held = Set.copyOf(consumer.paused());
+    consumer.unsubscribe();
+    consumer.assign(handedTo.keySet());
+    Map.copyOf(handedTo).forEach(this::readFrom);
+    consumer.pause(held);
   }
 
   private Iterable<ConsumerRecord<byte[], byte[]>> pollProvenLeaders(Duration wait) {

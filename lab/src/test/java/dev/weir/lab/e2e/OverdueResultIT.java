@@ -55,7 +55,7 @@ class OverdueResultIT {
     var partition = new TopicPartition(topics.results(), 0);
     try (Admin admin = kafka.admin()) {
       admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
-      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, List.of(), 0);
       try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
           var results = new ReceiptWriter(kafka, writer, partition, () -> DUE_MS + 1)) {
         writer.claim();
@@ -85,7 +85,7 @@ class OverdueResultIT {
     ResultPart part = ResultParts.of(job, 1, result(rows), List.of(false)).get(0);
     try (Admin admin = kafka.admin()) {
       admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
-      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, List.of(), 0);
       try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
           var results = new ReceiptWriter(kafka, writer, partition, () -> nowMs[0])) {
         writer.claim();
@@ -111,7 +111,7 @@ class OverdueResultIT {
     var partition = new TopicPartition(topics.results(), 0);
     try (Admin admin = kafka.admin()) {
       admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
-      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, List.of(), 0);
       try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
           var results = new ReceiptWriter(kafka, writer, partition, () -> 0)) {
         writer.claim();
@@ -140,7 +140,7 @@ class OverdueResultIT {
     ResultPart part = ResultParts.of(job, 1, result(0), List.of(true)).get(0);
     try (Admin admin = kafka.admin()) {
       admin.createTopics(List.of(new NewTopic(topics.results(), 1, (short) 1))).all().get();
-      var id = WriterIds.ofLateMarkers(kafka, admin, topics, 0);
+      var id = WriterIds.ofLateMarkers(kafka, admin, topics, List.of(), 0);
       try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
           var rival = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
           var results = new ReceiptWriter(kafka, writer, partition, () -> 0)) {

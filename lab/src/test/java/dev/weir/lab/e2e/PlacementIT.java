@@ -1,5 +1,7 @@
 package dev.weir.lab.e2e;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -73,9 +75,14 @@ class PlacementIT {
             .until(() -> node.output().contains("weir.recounts has only 1 of the 3 replicas"));
 
         var homes = replicas(admin, TOPICS.ledger());
-        for (String topic : List.of(TOPICS.results(), TOPICS.decisions(), TOPICS.partials())) {
+        for (String topic : List.of(TOPICS.results(), TOPICS.decisions())) {
           assertThat(replicas(admin, topic)).isEqualTo(homes);
         }
+        assertThat(replicas(admin, TOPICS.partials()))
+            .isEqualTo(homes.stream().map(home -> home.subList(0, 2)).toList());
+        assertThat(homes.stream().collect(groupingBy(home -> home.get(0), counting())).values())
+            .containsExactlyInAnyOrder(3L, 3L, 2L);
+        assertThat(node.output()).doesNotContain("weir.partials has only");
         for (String topic : List.of(TOPICS.composerLedger(), TOPICS.composerSnapshots())) {
           assertThat(replicas(admin, topic).get(0)).isEqualTo(homes.get(0));
         }

@@ -283,7 +283,8 @@ class PowerCutIT {
     try (Admin client = cluster.kafka().admin();
         var publisher = new Writer(usableId(TOPICS.transactionalId(0), List.of(decisions)));
         var marker =
-            new Writer(WriterIds.ofLateMarkers(cluster.kafka(), client, TOPICS, 0).current())) {
+            new Writer(
+                WriterIds.ofLateMarkers(cluster.kafka(), client, TOPICS, List.of(), 0).current())) {
       Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any loss.
       windowMs = windowOf(send().timestamp());
       power.writeBack();

@@ -26,6 +26,9 @@ public final class TopicsBeforeTheRegister implements EarlierTopics {
     if (hasOutdatedRetention(spec, config)) {
       lacking.remove(RETENTION);
     }
+    if (spec.mayLoseRecords()) {
+      lacking.remove(TopicSpec.FLUSH); // No such release set it on the partials.
+    }
     // Whole days are too common in other programs' topics to prove anything.
     boolean hasRareSegment =
         Long.parseLong(spec.preferred().getOrDefault(SEGMENT, "0")) % DAY_MS > 0;
