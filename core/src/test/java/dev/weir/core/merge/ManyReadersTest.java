@@ -15,7 +15,7 @@ class ManyReadersTest {
   @Test
   void windowsThatShareTheirMemoryAddUpAsEachWouldAlone() {
     var traffic =
-        new AdTraffic(AdTraffic.Keys.SPREAD, AdTraffic.Shape.STEADY, 60_000, READERS, 1_600_000, 1);
+        new AdTraffic(AdTraffic.Keys.SPREAD, AdTraffic.Shape.STEADY, 60_000, READERS, 2_400_000, 1);
     var job = new AdJob(traffic, READERS, Job.Bounds.LEARNED);
     var settings = new Merger.Settings(0, false, ROOM, Integer.MAX_VALUE);
     var merger =

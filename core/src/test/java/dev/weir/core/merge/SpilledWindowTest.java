@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpilledWindowTest {
   private static final int PARTITIONS = 16;
   private static final int WINDOWS = 2;
+
+  /** Enough that a partial is mostly its sums, since its header never leaves the heap. */
+  private static final int FEW_CAMPAIGNS = 3000;
+
   private static final long LATE_MS = window(100) + 5000;
 
   private final List<Merger.Draft> wanted = new ArrayList<>();
@@ -37,13 +41,13 @@ class SpilledWindowTest {
   @ParameterizedTest
   @CsvSource({"true,0", "true,3", "true,1000", "false,0", "false,3", "false,1000"})
   void itsResultsAreThoseOfAMergerWithRoomForAll(boolean waitsForAll, int partialsOnDisk) {
-    read(500, AdJob.Reading.ALL);
+    read(FEW_CAMPAIGNS, AdJob.Reading.ALL);
 
     assertPublishesAll(merger(waitsForAll, new Spool(partialsOnDisk)));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {500, 60_000})
+  @ValueSource(ints = {FEW_CAMPAIGNS, 60_000})
   void soAreItsBoundsOverSkippedInputForWhichItReadsEachPartialOnceMore(int campaigns) {
     read(campaigns, (reader, step) -> 0.5);
     maxBytes *= 7; // The notes on each cell's blocks stay in the heap.
@@ -55,7 +59,7 @@ class SpilledWindowTest {
 
   @Test
   void aLongLiveWindowDoesNotMakeItGiveUpTheOneBefore() {
-    read(500, AdJob.Reading.ALL);
+    read(FEW_CAMPAIGNS, AdJob.Reading.ALL);
     Merger merger = merger(false, new Spool(0));
 
     IntStream.range(1, topic.size()).forEach(i -> merger.accept(topic.get(i), i, LATE_MS));
@@ -65,7 +69,7 @@ class SpilledWindowTest {
 
   @Test
   void aLowerLimitCostsNoPartialAndHoldsFromTheNextWindow() {
-    read(500, AdJob.Reading.ALL);
+    read(FEW_CAMPAIGNS, AdJob.Reading.ALL);
     Merger merger = merger(false, new Spool(0));
     int room = wanted.get(0).sums().room();
     merger.resize(room, 10 * maxBytes);
@@ -83,7 +87,7 @@ class SpilledWindowTest {
 
   @Test
   void withNowhereToSpillItSaysWhichPartialsItLeavesOut() {
-    read(500, AdJob.Reading.ALL);
+    read(FEW_CAMPAIGNS, AdJob.Reading.ALL);
     Merger merger = merger(false, SumsSpool.NONE);
 
     assertThat(IntStream.range(0, topic.size() / WINDOWS))
@@ -93,7 +97,7 @@ class SpilledWindowTest {
   }
 
   private void read(int campaigns, AdJob.Reading reading) {
-    var traffic = new AdTraffic(Keys.SPREAD, Shape.STEADY, campaigns, PARTITIONS, 100_000, 1);
+    var traffic = new AdTraffic(Keys.SPREAD, Shape.STEADY, campaigns, PARTITIONS, 250_000, 1);
     job = new AdJob(traffic, PARTITIONS, Job.Bounds.LEARNED);
     for (int n = 0; n < WINDOWS; n++) {
       job.read(reading);
