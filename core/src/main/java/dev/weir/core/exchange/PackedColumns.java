@@ -6,50 +6,61 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Writes and reads a block's columns, each in as many bits as its largest value needs. As many
- * columns as fit share a word for each cell, of which only the bytes in use are sent. So packing a
- * column is a shift of one array into another, which the compiler does with vectors.
+ * Writes and reads some columns, each in its low bits up to the highest that varies. The bits above
+ * those are sent once. As many columns as fit share a word for each cell, of which only the bits in
+ * use are sent. So packing a column is a shift of one array into another, which the compiler does
+ * with vectors.
  */
 final class PackedColumns {
 
   private final long[] words = new long[RunBlock.MOST_CELLS];
   private long[][] columns = {};
   private int[] widths = {};
+  private long[] highBits = {};
   private int size;
 
-  /** Lists the columns for the next block: so many for the words of its names, and then its own. */
-  void take(long[][] ofNames, RunBlock block) {
-    size = block.nameWords() + block.columns();
-    if (size > columns.length) {
-      columns = new long[size][];
-      widths = new int[size];
+  /** Lists a column for the next {@link #write} or {@link #read}, which empties the list. */
+  void add(long[] column) {
+    if (size == columns.length) {
+      columns = Arrays.copyOf(columns, 2 * size + 1);
+      widths = new int[columns.length];
+      highBits = new long[columns.length];
     }
-    for (int i = 0; i < size; i++) {
-      columns[i] = i < block.nameWords() ? ofNames[i] : block.column(i - block.nameWords());
-    }
+    columns[size++] = column;
+  }
+
+  void clear() {
+    size = 0;
   }
 
   void write(int cells, WireWriter out) {
     for (int i = 0; i < size; i++) {
-      widths[i] = Long.SIZE - Long.numberOfLeadingZeros(union(columns[i], cells));
-      out.number(widths[i]);
+      widths[i] = width(columns[i], cells);
+      long high = columns[i][0] & ~mask(widths[i]);
+      out.number(2L * widths[i] + (high == 0 ? 0 : 1));
+      if (high != 0) {
+        out.number(high >>> widths[i]);
+      }
     }
     for (int from = 0, to; from < size; from = to) {
       to = endOfWord(from);
-      Arrays.fill(words, 0);
+      Arrays.fill(words, 0, cells, 0);
       int shift = 0;
       for (int i = from; i < to; shift += widths[i++]) {
         if (widths[i] > 0) {
-          shiftIn(columns[i], shift, words, cells);
+          shiftIn(columns[i], mask(widths[i]), shift, words, cells);
         }
       }
-      out.lowBytes(words, 0, cells, bytesFor(shift));
+      out.lowBits(words, 0, cells, shift);
     }
+    clear();
   }
 
   void read(int cells, WireReader in) {
     for (int i = 0; i < size; i++) {
-      widths[i] = Objects.checkIndex(in.integer(), Long.SIZE + 1);
+      int head = in.integer();
+      widths[i] = Objects.checkIndex(head >> 1, Long.SIZE + 1);
+      highBits[i] = (head & 1) == 0 ? 0 : in.number() << widths[i];
     }
     for (int from = 0, to; from < size; from = to) {
       to = endOfWord(from);
@@ -57,44 +68,49 @@ final class PackedColumns {
       for (int i = from; i < to; i++) {
         bits += widths[i];
       }
-      in.lowBytes(words, 0, cells, bytesFor(bits));
+      in.lowBits(words, 0, cells, bits);
       for (int i = from, shift = 0; i < to; shift += widths[i++]) {
-        long mask = widths[i] == 0 ? 0 : -1L >>> (Long.SIZE - widths[i]);
-        shiftOut(words, shift, mask, columns[i], cells);
+        shiftOut(words, shift, mask(widths[i]), highBits[i], columns[i], cells);
       }
     }
+    clear();
   }
 
   /** The first column that does not fit in a word with those from one on. */
   private int endOfWord(int from) {
-    int to = from;
-    for (int bits = 0; to < size && bits + widths[to] <= Long.SIZE; to++) {
+    int to = from + 1;
+    for (int bits = widths[from];
+        to < size && bits + widths[to] <= WireWriter.MOST_PACKED_BITS;
+        to++) {
       bits += widths[to];
     }
     return to;
   }
 
-  private static int bytesFor(int bits) {
-    return (bits + Byte.SIZE - 1) / Byte.SIZE;
+  private static long mask(int width) {
+    return width == 0 ? 0 : -1L >>> (Long.SIZE - width);
   }
 
-  private static long union(long[] column, int cells) {
-    long union = 0;
+  /** How many bits each of a column's cells would take. */
+  static int width(long[] column, int cells) {
+    long first = column[0];
+    long varying = 0;
     for (int cell = 0; cell < cells; cell++) {
-      union |= column[cell];
+      varying |= column[cell] ^ first;
     }
-    return union;
+    return Long.SIZE - Long.numberOfLeadingZeros(varying);
   }
 
-  private static void shiftIn(long[] column, int shift, long[] words, int cells) {
+  private static void shiftIn(long[] column, long mask, int shift, long[] words, int cells) {
     for (int cell = 0; cell < cells; cell++) {
-      words[cell] |= column[cell] << shift;
+      words[cell] |= (column[cell] & mask) << shift;
     }
   }
 
-  private static void shiftOut(long[] words, int shift, long mask, long[] column, int cells) {
+  private static void shiftOut(
+      long[] words, int shift, long mask, long high, long[] column, int cells) {
     for (int cell = 0; cell < cells; cell++) {
-      column[cell] = (words[cell] >>> shift) & mask;
+      column[cell] = ((words[cell] >>> shift) & mask) | high;
     }
   }
 }

@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Some cells of a run, as columns that stay in the CPU's first cache. It is filled again and again.
@@ -25,13 +26,15 @@ public final class RunBlock {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final long[][] nameWords = new long[MOST_NAME_WORDS][MOST_CELLS];
+  private final ColumnRole[] roles;
   private final long[][] columns;
   private final GroupNames longNames = new GroupNames();
   private int size;
   private int wordsUsed;
 
-  public RunBlock(int columnCount) {
-    columns = new long[columnCount][MOST_CELLS];
+  public RunBlock(List<ColumnRole> roles) {
+    this.roles = roles.toArray(ColumnRole[]::new);
+    columns = new long[roles.size()][MOST_CELLS];
   }
 
   /** Begins a block whose names will be given by {@link #setName}. */
@@ -87,7 +90,7 @@ public final class RunBlock {
     return size;
   }
 
-  /** How many words its longest name has, and at least 1. */
+  /** No name has more words than this, which is at least 1. */
   public int nameWords() {
     return wordsUsed;
   }
@@ -107,6 +110,10 @@ public final class RunBlock {
 
   public int columns() {
     return columns.length;
+  }
+
+  ColumnRole role(int column) {
+    return roles[column];
   }
 
   /** By cell. */

@@ -109,7 +109,7 @@ final class WindowStrata {
     plain = spare.map(old -> old.plain).orElseGet(() -> new TailSums(compiled));
     names = plain.rows;
     run = spare.map(old -> old.run).orElseGet(RunReader::new);
-    block = new RunBlock(plain.layout.columns());
+    block = plain.layout.newBlock();
     cells = new long[plain.layout.columns()];
     places = spare.map(old -> old.places).orElse(new int[0]);
     groups =

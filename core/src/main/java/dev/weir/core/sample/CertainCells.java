@@ -1,7 +1,11 @@
 package dev.weir.core.sample;
 
 import dev.weir.core.estimate.RatioEstimator;
+import dev.weir.core.exchange.ColumnRole;
+import dev.weir.core.exchange.RunBlock;
 import dev.weir.core.job.CompiledJob;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Numbers the columns of a run of strata whose events were all decoded, and says what they mean.
@@ -62,6 +66,19 @@ public final class CertainCells {
 
   public int columns() {
     return carries(terms());
+  }
+
+  /** An empty block with these columns. */
+  public RunBlock newBlock() {
+    ColumnRole[] roles = new ColumnRole[columns()];
+    Arrays.fill(roles, ColumnRole.PLAIN);
+    for (int term = 0; term < terms(); term++) {
+      roles[term] =
+          largest[term] < 0 ? ColumnRole.COUNT : ColumnRole.sumWithLargestIn(largest[term]);
+    }
+    roles[home] = ColumnRole.LABEL;
+    roles[eventsAtHome()] = ColumnRole.COUNT;
+    return new RunBlock(List.of(roles));
   }
 
   /** A term's sum among one stratum's cells, rounded if it is over 2^53. */

@@ -52,9 +52,9 @@ public final class MadeUpPartials {
   public Partial next(long windowMs, int partition, long fromOffset, int cells) {
     WireWriter sums = new WireWriter().number(shards).number(0);
     RunWriter run = new RunWriter();
-    RunBlock block = new RunBlock(layout.columns());
+    RunBlock block = layout.newBlock();
     long events = 0;
-    run.begin();
+    run.begin(cells);
     for (int left = cells; left > 0; left -= block.size()) {
       block.begin(Math.min(left, RunBlock.MOST_CELLS));
       for (int cell = 0; cell < block.size(); cell++) {

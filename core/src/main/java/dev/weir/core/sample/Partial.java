@@ -47,7 +47,7 @@ public final class Partial {
     }
   }
 
-  private static final int VERSION = 8;
+  private static final int VERSION = 9;
 
   /** Larger sums stay compressed until they are needed. */
   private static final int MOST_BYTES_UNPACKED = 64 << 10;

@@ -10,12 +10,18 @@ public final class PartialSizeLimit {
   /** The header of a smaller partial would be taken for a cost of its strata. */
   private static final int LEAST_ROOM_TO_LEARN_FROM = 64;
 
+  /**
+   * A run may pack a cell into two bytes. The next partial's may take many times that, if ids are
+   * of another kind or cells have more events. So each is taken to have had this many more.
+   */
+  private static final int MARGIN_OF_A_CELL = 12;
+
   private final int largestBytes;
 
   /** At first, about twice what a sampled stratum with a few measures takes. */
   private double bytesPerRoom = 256;
 
-  /** The same for the strata of the certain sums, which take far less, and always much the same. */
+  /** The same for the strata of the certain sums, which take far less. */
   private double bytesPerCertainRoom = 256;
 
   public PartialSizeLimit(int largestBytes) {
@@ -44,7 +50,9 @@ public final class PartialSizeLimit {
       bytesPerRoom = Math.max((double) ofStrata / room, 0.9 * bytesPerRoom);
     }
     if (certainRoom >= Math.max(LEAST_ROOM_TO_LEARN_FROM, room) && ofStrata > 0) {
-      bytesPerCertainRoom = Math.max((double) ofStrata / certainRoom, bytesPerCertainRoom / 2);
+      int cells = output.partials().stream().mapToInt(Partial::strata).max().orElse(0);
+      double withMargin = (double) (ofStrata + (long) MARGIN_OF_A_CELL * cells);
+      bytesPerCertainRoom = Math.max(withMargin / certainRoom, bytesPerCertainRoom / 2);
     }
     return output;
   }

@@ -35,7 +35,7 @@ public final class PretendedSkipping {
     }
     WireWriter sums = new WireWriter(2 * bytes.length).copy(bytes, 0, in.skip(0));
     RunReader run = new RunReader();
-    RunBlock cells = new RunBlock(new CertainCells(compiled).columns());
+    RunBlock cells = new CertainCells(compiled).newBlock();
     for (int left = real.strata(); left > 0; left -= cells.size()) {
       int start = in.skip(0);
       run.read(in, left, cells);

@@ -55,7 +55,7 @@ final class ShareWriter {
     this.blocks = blocks;
     this.sketches = sketches;
     table = certain.table;
-    block = new RunBlock(certain.layout.columns());
+    block = certain.layout.newBlock();
     chooser = new ShardChooser(compiled, shards);
   }
 
@@ -178,7 +178,7 @@ final class ShareWriter {
   }
 
   private void writeRun(int[] rows, int count, boolean withBlocks, WireWriter out) {
-    run.begin();
+    run.begin(count);
     for (int from = 0; from < count; from += RunBlock.MOST_CELLS) {
       int to = Math.min(count, from + RunBlock.MOST_CELLS);
       copyNames(rows, from, to);

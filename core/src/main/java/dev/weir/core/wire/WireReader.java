@@ -117,15 +117,18 @@ public final class WireReader {
     }
   }
 
-  /** Reads what {@link WireWriter#lowBytes} wrote. The higher bytes of each value mean nothing. */
-  public void lowBytes(long[] into, int from, int to, int width) {
-    int length = width * (to - from);
+  /** Reads what {@link WireWriter#lowBits} wrote. */
+  public void lowBits(long[] into, int from, int to, int bits) {
+    int width = WireWriter.packedWidth(bits);
+    int length = (width * (to - from) + Byte.SIZE - 1) / Byte.SIZE;
     int start = advance(length);
     boolean hasSlack = start + length <= bytes.length - Long.BYTES;
     byte[] source =
         hasSlack ? bytes : Arrays.copyOfRange(bytes, start, start + length + Long.BYTES);
-    for (int i = from, at = hasSlack ? start : 0; i < to; i++, at += width) {
-      into[i] = (long) WORD.get(source, at);
+    int first = hasSlack ? start : 0;
+    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+    for (int i = from, bit = 0; i < to; i++, bit += width) {
+      into[i] = ((long) WORD.get(source, first + (bit >> 3)) >>> (bit & 7)) & mask;
     }
   }
 

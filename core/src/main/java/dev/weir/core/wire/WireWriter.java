@@ -16,6 +16,9 @@ import net.jpountz.lz4.LZ4Factory;
 /** Writes the compact form in which nodes talk to each other. {@link WireReader} reads it. */
 public final class WireWriter {
 
+  /** A value of so many bits fits in a word wherever it begins in a byte. */
+  public static final int MOST_PACKED_BITS = Long.SIZE - Byte.SIZE;
+
   /** No double has this value, so it can say that a double follows. */
   static final long REAL_FOLLOWS = Long.MAX_VALUE - 1;
 
@@ -66,14 +69,35 @@ public final class WireWriter {
     return this;
   }
 
-  /** The lowest bytes, up to eight, of each value between two indexes. */
-  public WireWriter lowBytes(long[] values, int from, int to, int width) {
-    reserve(width * (to - from) + Long.BYTES);
-    for (int i = from, at = size; i < to; i++, at += width) {
-      WORD.set(bytes, at, values[i]);
+  /**
+   * Each value between two indexes, in so many bits, above which it must have none. Over {@link
+   * #MOST_PACKED_BITS} they take a word each.
+   */
+  public WireWriter lowBits(long[] values, int from, int to, int bits) {
+    int width = packedWidth(bits);
+    int length = (width * (to - from) + Byte.SIZE - 1) / Byte.SIZE;
+    reserve(length + Long.BYTES);
+    if (width % Byte.SIZE == 0) {
+      for (int i = from, at = size; i < to; i++, at += width / Byte.SIZE) {
+        WORD.set(bytes, at, values[i]);
+      }
+    } else {
+      long pending = 0;
+      for (int i = from, at = size, filled = 0; i < to; i++) {
+        pending |= values[i] << filled;
+        WORD.set(bytes, at, pending);
+        filled += width;
+        at += filled >> 3;
+        pending >>>= filled & ~7;
+        filled &= 7;
+      }
     }
-    size += width * (to - from);
+    size += length;
     return this;
+  }
+
+  static int packedWidth(int bits) {
+    return bits > MOST_PACKED_BITS ? Long.SIZE : bits;
   }
 
   /** A whole number that is held in a double, as a sum is. It may be too large for a long. */

@@ -8,10 +8,14 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,7 +31,7 @@ class RunTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final RunWriter writer = new RunWriter();
   private final RunReader reader = new RunReader();
-  private final RunBlock block = new RunBlock(1);
+  private final RunBlock block = new RunBlock(List.of(ColumnRole.PLAIN));
 
   @ParameterizedTest
   @ValueSource(ints = {3, 30, 70, 300})
@@ -40,8 +44,8 @@ class RunTest {
 
   @Test
   void columnsOfAnyWidthsComeBack() {
-    RunBlock sent = new RunBlock(7);
-    RunBlock got = new RunBlock(sent.columns());
+    RunBlock sent = new RunBlock(Collections.nCopies(7, ColumnRole.PLAIN));
+    RunBlock got = new RunBlock(Collections.nCopies(7, ColumnRole.PLAIN));
     for (int trial = 0; trial < 2000; trial++) {
       sent.begin(1 + random.nextInt(RunBlock.MOST_CELLS));
       for (int column = 0; column < sent.columns(); column++) {
@@ -49,7 +53,9 @@ class RunTest {
         Arrays.setAll(sent.column(column), cell -> bits == 0 ? 0 : random.nextLong() >>> -bits);
       }
       WireWriter out = new WireWriter();
+      writer.begin(sent.size());
       writer.write(sent, out);
+      reader.begin();
       reader.read(new WireReader(out.toBytes()), sent.size(), got);
       for (int column = 0; column < sent.columns(); column++) {
         assertThat(Arrays.copyOf(got.column(column), got.size()))
@@ -88,6 +94,51 @@ class RunTest {
   }
 
   @Test
+  void anIdTakesLittleMoreThanTheBitsOfItsDigits() {
+    assertThat(bytesOfAName(() -> "c" + random.nextInt(1_000_000))).isLessThan(3.5);
+    assertThat(bytesOfAName(() -> Long.toString(random.nextLong(1L << 62)))).isLessThan(11);
+    assertThat(bytesOfAName(() -> new UUID(random.nextLong(), random.nextLong()).toString()))
+        .isLessThan(21);
+  }
+
+  @Test
+  void aLongIdThatComesOftenIsSentOnce() {
+    List<String> ids =
+        Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
+            .limit(100)
+            .toList();
+    assertThat(bytesOfAName(() -> ids.get(random.nextInt(ids.size())))).isLessThan(8);
+  }
+
+  private double bytesOfAName(Supplier<String> ids) {
+    List<Cell> cells =
+        Stream.generate(() -> Cell.of(0, ids.get(), "ny", "view" + "s".repeat(random.nextInt(4))))
+            .limit(8000)
+            .toList();
+    return (double) write(cells).length / cells.size();
+  }
+
+  @Test
+  void aCellOfOneEventSendsItsValueOnceAndItsHomeInAFewBits() {
+    RunBlock sent = new RunBlock(RunPropertiesTest.ROLES);
+    WireWriter out = new WireWriter();
+    writer.begin(40 * RunBlock.MOST_CELLS);
+    for (int blocks = 0; blocks < 40; blocks++) {
+      sent.begin(RunBlock.MOST_CELLS);
+      for (int cell = 0; cell < sent.size(); cell++) {
+        long events = cell == blocks ? 1_000_000 : 1;
+        long value = random.nextInt(1 << 12);
+        long[] columns = {events, events * value, value, 1000L * random.nextInt(16), events};
+        for (int column = 0; column < columns.length; column++) {
+          sent.column(column)[cell] = columns[column];
+        }
+      }
+      writer.write(sent, out);
+    }
+    assertThat((double) out.size() / (40 * RunBlock.MOST_CELLS)).isLessThan(2.2);
+  }
+
+  @Test
   void aBlockCannotBeReadWithoutThoseBeforeIt() {
     List<Cell> cells = IntStream.range(0, 300).mapToObj(i -> Cell.of(i, "c" + i)).toList();
     WireReader in = new WireReader(write(cells));
@@ -104,7 +155,7 @@ class RunTest {
 
   private byte[] write(List<Cell> cells) {
     WireWriter out = new WireWriter();
-    writer.begin();
+    writer.begin(cells.size());
     for (int from = 0; from < cells.size(); from += block.size()) {
       block.begin(Math.min(RunBlock.MOST_CELLS, cells.size() - from));
       for (int cell = 0; cell < block.size(); cell++) {

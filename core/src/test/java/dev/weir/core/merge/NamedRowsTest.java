@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NamedRowsTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final RunBlock block = new RunBlock(0);
+  private final RunBlock block = new RunBlock(List.of());
   private final int[] found = new int[RunBlock.MOST_CELLS];
 
   /** How often each name has come, in the order in which they first did. */

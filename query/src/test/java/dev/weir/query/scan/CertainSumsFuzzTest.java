@@ -151,7 +151,7 @@ class CertainSumsFuzzTest {
     WireReader in = partial.sums();
     assertThat(List.of(in.integer(), in.integer())).containsExactly(SHARDS, 0);
     RunReader run = new RunReader();
-    RunBlock block = new RunBlock(layout.columns());
+    RunBlock block = layout.newBlock();
     for (int left = partial.strata(); left > 0; left -= block.size()) {
       run.read(in, left, block);
       for (int i = 0; i < block.size(); i++) {
