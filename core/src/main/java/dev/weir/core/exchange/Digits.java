@@ -25,16 +25,18 @@ enum Digits {
 
     @Override
     void join(long[] templates, int cells, long[] numbers) {
-      // Each step divides by multiplying: by 10,000, by 100 and by 10.
+      // Each loop divides by multiplying, and is short enough for the compiler to use vectors.
       for (int cell = 0; cell < cells; cell++) {
         long high = numbers[cell] * 109_951_163 >>> 40;
-        long fours = high | (numbers[cell] - 10_000 * high) << 32;
-        high = (fours * 10_486 >>> 20) & 0x0000007F0000007FL;
-        numbers[cell] = high | (fours - 100 * high) << 16;
+        numbers[cell] = (numbers[cell] << 32) + high * (1 - (10_000L << 32));
       }
       for (int cell = 0; cell < cells; cell++) {
-        long tens = (numbers[cell] * 103 >>> 10) & 0x000F000F000F000FL;
-        numbers[cell] = tens | (numbers[cell] - 10 * tens) << 8;
+        long high = (numbers[cell] * 10_486 >>> 20) & 0x0000007F0000007FL;
+        numbers[cell] = (numbers[cell] << 16) + high * (1 - (100 << 16));
+      }
+      for (int cell = 0; cell < cells; cell++) {
+        long high = (numbers[cell] * 103 >>> 10) & 0x000F000F000F000FL;
+        numbers[cell] = (numbers[cell] << 8) + high * (1 - (10 << 8));
       }
       for (int cell = 0; cell < cells; cell++) {
         long marks = between(templates[cell], '0', '9');

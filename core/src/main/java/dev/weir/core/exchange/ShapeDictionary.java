@@ -125,15 +125,18 @@ final class ShapeDictionary {
     size += count;
   }
 
+  /** It may also fill the column after the last word's. */
   void lookUp(long[] codes, int cells, long[][] columns) {
-    for (int index = 0; index < words; index++) {
-      lookUp(codes, cells, shapes[index], columns[index]);
-    }
-  }
-
-  private void lookUp(long[] codes, int cells, long[] known, long[] column) {
-    for (int cell = 0; cell < cells; cell++) {
-      column[cell] = known[Objects.checkIndex((int) codes[cell], size)];
+    for (int index = 0; index < words; index += 2) {
+      long[] known = shapes[index];
+      long[] nextKnown = index + 1 < words ? shapes[index + 1] : known;
+      long[] column = columns[index];
+      long[] nextColumn = columns[index + 1];
+      for (int cell = 0; cell < cells; cell++) {
+        int code = Objects.checkIndex((int) codes[cell], size);
+        column[cell] = known[code];
+        nextColumn[cell] = nextKnown[code];
+      }
     }
   }
 }

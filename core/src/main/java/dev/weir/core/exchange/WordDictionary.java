@@ -19,14 +19,21 @@ final class WordDictionary {
   private long[] words = {};
   private int size;
 
+  /** Whether the last block had hardly a new word, so that the next may well have none. */
+  private boolean isSettled;
+
   void clear() {
     size = 0;
+    isSettled = false;
   }
 
   /** Gives each word its code, and writes those that are new. */
   void write(long[] column, int cells, long[] codes, WireWriter out) {
     int known = size;
-    encode(column, cells, codes);
+    if (!isSettled || !findsAll(column, cells, codes)) {
+      encode(column, cells, codes);
+    }
+    isSettled = size - known <= 1 && size > 0;
     out.number(size - known);
     if (size > known) {
       long all = 0;
@@ -70,14 +77,29 @@ final class WordDictionary {
     return (int) (wordBits * inRun / cellsOfRun) + Long.SIZE - Long.numberOfLeadingZeros(inRun - 1);
   }
 
+  /** Several times as fast as {@link #encode}, since no cell waits for the one before. */
+  private boolean findsAll(long[] column, int cells, long[] codes) {
+    long differences = 0;
+    for (int cell = 0; cell < cells; cell++) {
+      int code = cache[placeOf(column[cell])];
+      code &= (code - size) >> 31; // Not past the end.
+      differences |= words[code] ^ column[cell];
+      codes[cell] = code;
+    }
+    return differences == 0;
+  }
+
+  private static int placeOf(long word) {
+    return (int) (((word ^ (word >>> 29)) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_BITS));
+  }
+
   private void encode(long[] column, int cells, long[] codes) {
     cache = FlatArrays.reserve(cache, 1 << CACHE_BITS);
     words = FlatArrays.reserve(words, size + cells);
     int next = size;
     for (int cell = 0; cell < cells; cell++) {
       long word = column[cell];
-      int place =
-          (int) (((word ^ (word >>> 29)) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - CACHE_BITS));
+      int place = placeOf(word);
       words[next] = word;
       int held = cache[place];
       held += (next - held) & ((next - held) >> 31); // Not past the end.
