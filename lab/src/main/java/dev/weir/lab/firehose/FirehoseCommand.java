@@ -132,6 +132,13 @@ public final class FirehoseCommand {
     private int turn;
 
     @Option(
+        names = "--from",
+        paramLabel = "SECONDS",
+        description =
+            "Since the epoch. Judge a load that has ended, from the window that starts then. Times are the brokers' stamps.")
+    private Long from;
+
+    @Option(
         names = "--until",
         paramLabel = "SECONDS",
         description = "Since the epoch. Stop with the window that ends then.")
@@ -161,7 +168,9 @@ public final class FirehoseCommand {
     private boolean json;
 
     private ResultJudge.Timing timing() {
-      if (isUntimed) {
+      if (from != null) {
+        return ResultJudge.Timing.AFTERWARDS;
+      } else if (isUntimed) {
         return ResultJudge.Timing.BROKERS_STAMPS;
       }
       return hasOneConsumer
@@ -174,7 +183,14 @@ public final class FirehoseCommand {
       long stopMs = System.currentTimeMillis() + 1000 * seconds;
       List<WindowReport> reports = new ArrayList<>();
       try (ResultJudge judge =
-          new ResultJudge(kafka.connect(), load.topic, jobs, load.pumps, timing(), this::isMine)) {
+          new ResultJudge(
+              kafka.connect(),
+              load.topic,
+              jobs,
+              load.pumps,
+              timing(),
+              from == null ? System.currentTimeMillis() : 1000 * from,
+              this::isMine)) {
         if (!json) {
           out().println(WindowReport.HEADING);
         }

@@ -21,8 +21,8 @@ import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 
 /**
- * Compares the results of pacing jobs with the pumps' truth, window by window, from the window in
- * which it is made. One thread owns an instance.
+ * Compares the results of pacing jobs with the pumps' truth, window by window. One thread owns an
+ * instance.
  */
 public final class ResultJudge implements AutoCloseable {
 
@@ -40,7 +40,9 @@ public final class ResultJudge implements AutoCloseable {
     ONE_CONSUMER,
 
     /** It reads only between closes, so as to leave the brokers to a client that is timed. */
-    BROKERS_STAMPS
+    BROKERS_STAMPS,
+    /** The same for a load that has ended, so that it takes nothing from what is timed. */
+    AFTERWARDS
   }
 
   /** One job's results. */
@@ -70,11 +72,19 @@ public final class ResultJudge implements AutoCloseable {
   private final List<Results> jobs = new ArrayList<>();
   private final NavigableMap<Long, AckedWindowSums> truths = new TreeMap<>();
   private long nextWindowMs;
+  private long heardMs = System.currentTimeMillis();
   private boolean finished;
 
   /** One that times results as a client with a consumer for each shard has them. */
   public ResultJudge(KafkaSettings kafka, String topic, List<String> namespaces, int pumps) {
-    this(kafka, topic, namespaces, pumps, Timing.CONSUMER_FOR_EACH_SHARD, windowMs -> true);
+    this(
+        kafka,
+        topic,
+        namespaces,
+        pumps,
+        Timing.CONSUMER_FOR_EACH_SHARD,
+        System.currentTimeMillis(),
+        windowMs -> true);
   }
 
   /**
@@ -89,11 +99,12 @@ public final class ResultJudge implements AutoCloseable {
       List<String> namespaces,
       int pumps,
       Timing timing,
+      long fromMs,
       LongPredicate judges) {
     this.pumps = pumps;
     this.timing = timing;
     this.judges = judges;
-    nextWindowMs = AckedWindowSums.windowOf(System.currentTimeMillis());
+    nextWindowMs = AckedWindowSums.windowOf(fromMs);
     ClientWork.warmUp();
     truthFollower =
         new JudgedTopicFeed(
@@ -102,7 +113,7 @@ public final class ResultJudge implements AutoCloseable {
             nextWindowMs,
             new JudgedTopicFeed.Client(true, () -> record -> {}));
     var client =
-        timing == Timing.BROKERS_STAMPS
+        goesByStamps()
             ? new JudgedTopicFeed.Client(false, () -> record -> {}, shard -> !isQuiet())
             : new JudgedTopicFeed.Client(timing == Timing.ONE_CONSUMER, ClientWork::new);
     for (String job : namespaces) {
@@ -124,7 +135,10 @@ public final class ResultJudge implements AutoCloseable {
       for (Results results : jobs) {
         heard |= hearNews(results);
       }
-      long heardUntilMs = heard ? 0 : nowMs;
+      heardMs = heard ? System.currentTimeMillis() : heardMs;
+      // All is overdue afterwards, so only a long silence shows that nothing more will come.
+      boolean mayHearMore = heard || (timing == Timing.AFTERWARDS && nowMs - heardMs < PATIENCE_MS);
+      long heardUntilMs = mayHearMore ? 0 : nowMs;
       while (!truths.isEmpty() && isReady(truths.firstEntry().getValue(), heardUntilMs)) {
         AckedWindowSums truth = truths.pollFirstEntry().getValue();
         nextWindowMs = truth.windowMs() + AckedWindowSums.WINDOW_MS;
@@ -137,8 +151,13 @@ public final class ResultJudge implements AutoCloseable {
     return reports;
   }
 
-  private static boolean isQuiet() {
-    return System.currentTimeMillis() % AckedWindowSums.WINDOW_MS < QUIET_MS;
+  private boolean goesByStamps() {
+    return timing == Timing.BROKERS_STAMPS || timing == Timing.AFTERWARDS;
+  }
+
+  private boolean isQuiet() {
+    return timing != Timing.AFTERWARDS
+        && System.currentTimeMillis() % AckedWindowSums.WINDOW_MS < QUIET_MS;
   }
 
   /** Whether the last window of the load has been judged. */
@@ -168,6 +187,7 @@ public final class ResultJudge implements AutoCloseable {
   private void hearTruth() {
     for (var news = truthFollower.next(); news.isPresent(); news = truthFollower.next()) {
       news.get().records().forEach(record -> hear(AckedWindowSums.parse(record.value(), judges)));
+      heardMs = System.currentTimeMillis();
     }
   }
 
@@ -186,9 +206,7 @@ public final class ResultJudge implements AutoCloseable {
   }
 
   private long timeOf(JudgedTopicFeed.Arrival news) {
-    return timing == Timing.BROKERS_STAMPS
-        ? news.records().get(news.records().size() - 1).timestamp()
-        : news.atMs();
+    return goesByStamps() ? news.records().get(news.records().size() - 1).timestamp() : news.atMs();
   }
 
   /** It looks only at the start of a record, since to parse it all is most of a judge's work. */
