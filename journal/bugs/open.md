@@ -21,6 +21,8 @@
 | J-39 | A result that turns late while it is written [is written twice](time/written-twice.md) | `OverloadedMergerTest` |
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
+| LANE-1 | [A lane](../decisions/lanes.md) whose table outgrew the heap stays at that version, even once the table is narrowed | `StuckLanesIT` |
+| LANE-2 | A lane waits about 40 s for a topic that is deleted during a read | `StuckLanesIT` |
 | QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
 | KNOWN-21 | Partials' offsets, and the notes on those that skipped, can fill a merger, even under `--exact` | `MergerTest` |
 | BOUNDS-10 | A new job that is overloaded from its start has wide bounds | `LearnedBoundsTest`, `SkippedRangeBoundsTest`, `SkippedRangeCoverageTest` |
