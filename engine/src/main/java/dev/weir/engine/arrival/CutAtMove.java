@@ -4,14 +4,17 @@ import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.PartitionCuts;
 import dev.weir.core.arrival.WindowBoundaryCut;
 import dev.weir.core.scan.EventBatch;
+import dev.weir.engine.job.SavedJob.Closing;
 import dev.weir.engine.job.SavedJob.Landmark;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -57,13 +60,48 @@ public final class CutAtMove {
         partition, offset, cuts.lastLeaderEpoch(), false, cuts.doubtAt(boundaryMs));
   }
 
+  /** Where a result closed a topic that brokers stamp, as a cut. Empty if that is not known. */
+  public static Optional<byte[]> ofClosings(List<Closing> all, String topic, long boundaryMs) {
+    List<Closing> own = all.stream().filter(its -> its.topic().equals(topic)).toList();
+    List<WindowBoundaryCut.End> ends =
+        own.stream()
+            .sorted(Comparator.comparingInt(Closing::partition))
+            .map(
+                its ->
+                    new WindowBoundaryCut.End(
+                        its.partition(), its.offset(), EventBatch.UNKNOWN_EPOCH, false))
+            .toList();
+    return own.isEmpty() || ends.get(ends.size() - 1).partition() != ends.size() - 1
+        ? Optional.empty()
+        : Optional.of(write(boundaryMs, false, own.get(0).topicId(), ends.size(), ends));
+  }
+
+  /** Whether a topic's timestamps put each record on the side of a cut that its offset does. */
+  public static boolean agreesWithStamps(TopicReader reader, String topic, byte[] saved) {
+    WindowBoundaryCut cut = CutJson.parse(saved).orElseThrow();
+    var differs = new AtomicBoolean();
+    for (WindowBoundaryCut.End end : cut.ends()) {
+      var partition = new TopicPartition(topic, end.partition());
+      long logEnd = reader.end(partition);
+      long stamped = reader.offsetAt(partition, cut.boundaryMs()).orElse(logEnd);
+      long from = Math.max(reader.start(partition), Math.min(stamped, end.offset()));
+      long to = Math.min(logEnd, Math.max(stamped, end.offset()));
+      if (from < to) {
+        reader.readRange(
+            partition, from, to, RecordSink.of(any -> differs.set(true)), differs::get);
+      }
+    }
+    return !differs.get();
+  }
+
   /** Whether a cut's offsets are those of the input topic that has an id. */
   public static boolean isOf(byte[] cut, String topicId) {
     return CutJson.parse(cut).filter(its -> its.topicId().equals(topicId)).isPresent();
   }
 
   /** For each of a cut's partitions that still has the records before it. */
-  public static List<Landmark> landmarksOf(TopicReader reader, String topic, byte[] cut) {
+  public static List<Landmark> landmarksOf(
+      TopicReader reader, String topic, byte[] cut, boolean lackStamps) {
     List<TopicPartition> partitions = reader.partitionsOf(topic);
     Map<TopicPartition, Long> logEnds = reader.ends(partitions);
     return CutJson.parse(cut).orElseThrow().ends().stream()
@@ -71,7 +109,9 @@ public final class CutAtMove {
             end ->
                 Optional.of(new TopicPartition(topic, end.partition()))
                     .filter(partition -> end.offset() <= logEnds.getOrDefault(partition, -1L))
-                    .flatMap(partition -> CutLandmarks.before(reader, partition, end.offset()))
+                    .flatMap(
+                        partition ->
+                            CutLandmarks.before(reader, partition, end.offset(), lackStamps))
                     .stream())
         .toList();
   }
@@ -89,7 +129,7 @@ public final class CutAtMove {
     }
     List<WindowBoundaryCut.End> ends = new ArrayList<>();
     for (Landmark landmark : landmarks) {
-      OptionalLong offset = CutLandmarks.after(reader, landmark);
+      OptionalLong offset = CutLandmarks.after(reader, landmark, cut.boundaryMs());
       if (offset.isEmpty()) {
         return Optional.empty();
       }

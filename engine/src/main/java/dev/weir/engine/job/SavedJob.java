@@ -26,7 +26,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param untilMs the rollups have the windows that had closed by this time, which ends a pane
  * @param notes the records of schemas, of windows that lack stragglers, of written alerts, and of
  *     the cuts at that time
- * @param landmarks those of these cuts. A copy from 0.3.0 has none
+ * @param landmarks those of these cuts, and of the closings. A copy from 0.3.0 has none
  * @param closings where the last window ended in the topics that brokers stamp. A copy from 0.3.0
  *     has none
  * @param tables by each followed table's id, its rows and offsets at that time, if they are known.
@@ -53,8 +53,16 @@ public record SavedJob(
    *
    * @param firstMs the timestamp of the first of them
    * @param hashes one for each record. There are none if the partition had no record yet
+   * @param isFromStart whether they are all that the partition has ever had
+   * @param lacksStamps whether the hashes leave timestamps out, for a mirror that stamps anew
    */
-  public record Landmark(String topic, int partition, long firstMs, List<Long> hashes) {}
+  public record Landmark(
+      String topic,
+      int partition,
+      long firstMs,
+      List<Long> hashes,
+      boolean isFromStart,
+      boolean lacksStamps) {}
 
   /** The offset at which a result closed one partition of the input. */
   public record Closing(String topic, String topicId, int partition, long offset) {}

@@ -109,8 +109,18 @@ public final class JobArrival {
       return false;
     }
     JobHistory old = JobHistory.of(saved.versions());
-    List<InputTopicFacts> inputs =
-        old.outline(old.at(saved.untilMs())).topics().stream().map(this::factsOf).toList();
+    List<InputTopicFacts> inputs = new ArrayList<>();
+    List<SavedJob.Note> cuts = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      for (String input : old.outline(old.at(saved.untilMs())).topics()) {
+        String ofCuts = topics.ofSource(inputs.size()).cuts();
+        InputTopicFacts facts = factsOf(input);
+        Optional<byte[]> cut =
+            firstCut(reader, facts, notesIn(ofCuts, true).map(ProducerRecord::value).findAny());
+        cut.ifPresent(found -> cuts.add(new SavedJob.Note(ofCuts, 0, null, found, null)));
+        inputs.add(new InputTopicFacts(facts.description(), facts.byArrival() || cut.isPresent()));
+      }
+    }
     JobHistory history = movedHere(old, inputs);
     Job job = history.outline(history.latest());
     TopicClashes.requireNoneIn(job);
@@ -121,7 +131,6 @@ public final class JobArrival {
             .filter(table -> !table.isOfBudget() || saved.tables().containsKey(table.id()))
             .map(this::readTable)
             .toList();
-    List<SavedJob.Note> cuts = firstCuts(history, inputs);
     List<SavedJob.Note> stragglers =
         JobDeparture.unseenStragglers(kafka, old, saved, saved.closings());
     if (!stragglers.isEmpty()) {
@@ -278,53 +287,67 @@ public final class JobArrival {
         .map(topic -> new ProducerRecord<>(topic, TopicNames.INPUT_LOSSES, key, loss.toBytes()));
   }
 
-  /** Those that are known, since the input is the one that was saved, is empty or is a mirror. */
-  private List<SavedJob.Note> firstCuts(JobHistory history, List<InputTopicFacts> inputs) {
-    List<SavedJob.Note> cuts = new ArrayList<>();
-    try (TopicReader reader = new TopicReader(kafka)) {
-      for (int source = 0; source < inputs.size(); source++) {
-        InputTopicFacts input = inputs.get(source);
-        if (input.byArrival()) {
-          String topic = JobDeparture.cutsTopicsOf(topics, history).get(source);
-          Optional<byte[]> cut =
-              firstCut(reader, input, notesIn(topic, true).map(ProducerRecord::value).findAny());
-          cut.ifPresent(found -> cuts.add(new SavedJob.Note(topic, 0, null, found, null)));
-          if (cut.filter(CutAtMove::isWhole).isEmpty()) {
-            warnings.add(
-                ("Topic %s has records, and the place where the saved totals end was not found among"
-                        + " them. So producers' timestamps decide which came before the save, and an"
-                        + " event with a wrong one is counted twice or not at all. Run 'weir accept'"
-                        + " only if you trust them. If a mirror was behind, remove the job and load it again.")
-                    .formatted(input.name()));
-          }
-        } else if (mayBeRestampedMirror(reader, input)) {
-          warnings.add(
-              ("Topic %s is not the one that the job read, and has records from after the save by its"
-                      + " brokers' timestamps. If it is a mirror, those that it copied late are in the"
-                      + " saved totals too, and count twice. Run 'weir accept' only if it had caught up"
-                      + " by %s. A mirror with message.timestamp.type=CreateTime needs no such care.")
-                  .formatted(input.name(), Instant.ofEpochMilli(saved.untilMs())));
-        }
-      }
+  /**
+   * Where the saved totals end in an input, if that is known and its brokers' stamps do not say it.
+   *
+   * @param last the saved cut, if the job had cuts
+   */
+  private Optional<byte[]> firstCut(
+      TopicReader reader, InputTopicFacts input, Optional<byte[]> last) {
+    String id = input.description().topicId().toString();
+    Optional<byte[]> same = last.filter(cut -> CutAtMove.isOf(cut, id));
+    if (!input.byArrival()) {
+      return cutDespiteStamps(reader, input, same.or(() -> inRestampedMirror(reader, input, last)));
     }
-    return cuts;
+    Optional<byte[]> found =
+        same.or(() -> CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs()))
+            .or(() -> last.flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarksOf(input), id)));
+    if (found.filter(CutAtMove::isWhole).isEmpty()) {
+      warnings.add(
+          ("Topic %s has records, and the place where the saved totals end was not found among"
+                  + " them. So producers' timestamps decide which came before the save, and an"
+                  + " event with a wrong one is counted twice or not at all. Run 'weir accept'"
+                  + " only if you trust them. If a mirror was behind, remove the job and load it again.")
+              .formatted(input.name()));
+    }
+    return found;
+  }
+
+  private List<SavedJob.Landmark> landmarksOf(InputTopicFacts input) {
+    return saved.landmarks().stream()
+        .filter(its -> its.topic().equals(input.name()) && its.lacksStamps() != input.byArrival())
+        .toList();
+  }
+
+  private Optional<byte[]> inRestampedMirror(
+      TopicReader reader, InputTopicFacts input, Optional<byte[]> last) {
+    String id = input.description().topicId().toString();
+    return last.or(() -> CutAtMove.ofClosings(saved.closings(), input.name(), saved.untilMs()))
+        .filter(cut -> !CutAtMove.isOf(cut, id))
+        .flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarksOf(input), id));
+  }
+
+  /**
+   * A window by stamps would have the saved events that a mirror copied late, so cuts take over.
+   */
+  private Optional<byte[]> cutDespiteStamps(
+      TopicReader reader, InputTopicFacts input, Optional<byte[]> place) {
+    if (place.filter(CutAtMove::isWhole).isEmpty() && mayBeRestampedMirror(reader, input)) {
+      warnings.add(
+          ("Topic %s is not the one that the job read, and the place where the saved totals end was"
+                  + " not found among its records. If it is a mirror, those that it copies late are in"
+                  + " the saved totals too, and count twice. Run 'weir accept' only if it had caught"
+                  + " up by %s. If it is still behind, remove the job and load it again.")
+              .formatted(input.name(), Instant.ofEpochMilli(saved.untilMs())));
+    }
+    return place.filter(cut -> !CutAtMove.agreesWithStamps(reader, input.name(), cut));
   }
 
   private boolean mayBeRestampedMirror(TopicReader reader, InputTopicFacts input) {
     JobManifest last = JobHistory.of(saved.versions()).at(saved.untilMs());
     return !last.isInput(input.description().topicId().toString())
         && reader.partitionsOf(input.name()).stream()
-            .anyMatch(partition -> reader.offsetAt(partition, saved.untilMs()).isPresent());
-  }
-
-  private Optional<byte[]> firstCut(
-      TopicReader reader, InputTopicFacts input, Optional<byte[]> last) {
-    String id = input.description().topicId().toString();
-    var landmarks =
-        saved.landmarks().stream().filter(its -> its.topic().equals(input.name())).toList();
-    return last.filter(cut -> CutAtMove.isOf(cut, id))
-        .or(() -> CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs()))
-        .or(() -> last.flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarks, id)));
+            .anyMatch(partition -> reader.end(partition) > 0);
   }
 
   private void commit(

@@ -45,11 +45,16 @@ public final class JobDeparture {
         String topic = cutsTopics.get(source);
         for (byte[] cut : CutAtMove.read(reader, topic, saved.untilMs()).stream().toList()) {
           notes.add(new SavedJob.Note(topic, 0, null, cut, null));
-          landmarks.addAll(landmarksOf(kafka, history.inputTopics().get(source), cut));
+          landmarks.addAll(landmarksOf(kafka, history.inputTopics().get(source), cut, false));
+          landmarks.addAll(landmarksOf(kafka, history.inputTopics().get(source), cut, true));
         }
       }
     }
     var closings = UnseenStragglers.closings(kafka, history, untilMs);
+    for (String input : history.inputTopics()) {
+      CutAtMove.ofClosings(closings, input, saved.untilMs())
+          .ifPresent(cut -> landmarks.addAll(landmarksOf(kafka, input, cut, true)));
+    }
     notes.addAll(unseenStragglers(kafka, history, saved, closings));
     Map<String, List<byte[]>> tables = new TreeMap<>();
     for (FollowedTable table : tablesOf(saved)) {
@@ -69,12 +74,12 @@ public final class JobDeparture {
 
   /** A backup of the totals must not need the input. A load that lacks these says so. */
   private static List<SavedJob.Landmark> landmarksOf(
-      KafkaSettings kafka, String input, byte[] cut) {
+      KafkaSettings kafka, String input, byte[] cut, boolean lackStamps) {
     try (Admin admin = ProvenAdmin.of(kafka);
         TopicReader reader = new TopicReader(kafka)) {
       var topic = KafkaFutures.await(admin.describeTopics(List.of(input)).allTopicNames());
       return CutAtMove.isOf(cut, topic.get(input).topicId().toString())
-          ? CutAtMove.landmarksOf(reader, input, cut)
+          ? CutAtMove.landmarksOf(reader, input, cut, lackStamps)
           : List.of();
     } catch (KafkaException e) {
       LOG.warn(

@@ -32,7 +32,7 @@ class TotalsFolderTest {
           List.of(new JobManifest("text", 0, 7, 1, "id")),
           List.of(),
           List.of(),
-          List.of(new SavedJob.Landmark("input", 0, 5, List.of(-1L))),
+          List.of(new SavedJob.Landmark("input", 0, 5, List.of(-1L), false, true)),
           List.of(new SavedJob.Closing("input", "id", 0, 9)),
           Map.of());
 

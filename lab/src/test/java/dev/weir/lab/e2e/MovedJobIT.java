@@ -12,6 +12,7 @@ import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.job.JobHistory;
+import dev.weir.engine.job.SavedJob;
 import dev.weir.engine.node.JobArrival;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.kafka.JsonRecords;
@@ -48,7 +49,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job is saved on one cluster and goes on at another, judged by what the producers sent. */
 class MovedJobIT {
@@ -262,9 +262,6 @@ class MovedJobIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: MOVE-7, a mirror that stamps anew counts what it copied late twice",
-      withExceptions = AssertionError.class)
   void anEventThatAMirrorStampsAfterTheSaveIsBilledOnce() throws Exception {
     Path copy = folder.resolve("copy");
     try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
@@ -281,14 +278,41 @@ class MovedJobIT {
       oldNode.kill();
       moved.createInput(1, "LogAppendTime");
       sendStamped(moved, "once", 0); // The mirror's copy.
-      Site.succeed(moved.start("totals load", "--from", copy));
+      sendStamped(moved, "after", 0);
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).doesNotContain("weir:");
       moved.startNode();
       moved.awaitWindows(windows -> !windows.isEmpty());
-      moved.run("accept");
-      long endMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
-      moved.awaitBacklogAndWindowsPast(endMs);
+      await().atMost(Site.PATIENCE).until(() -> moved.run("accept").contains("Accepted"));
 
-      assertThat(bill(moved, firstMs, endMs)).isEqualTo(Map.of("conce", 7L));
+      awaitBill(moved, firstMs, Map.of("conce", 7L, "cafter", 7L));
+    }
+  }
+
+  /** The topic stands in for its own mirror. Its records have no stamps to tell repeats apart. */
+  @Test
+  void aCutIsFoundWithoutStampsUnlessItsRecordsRepeat() throws Exception {
+    try (Site site = new Site(folder, "20s", WITH_IDS);
+        var reader = new TopicReader(site.kafka());
+        var producer = site.kafka().patient().producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      Runnable send =
+          () ->
+              IntStream.range(0, 300)
+                  .mapToObj(i -> Integer.toString(i).getBytes(UTF_8))
+                  .map(value -> producer.send(new ProducerRecord<>(site.input(), 0, null, value)))
+                  .toList()
+                  .forEach(KafkaFutures::await);
+      send.run();
+      var closing = new SavedJob.Closing(site.input(), "old", 0, 200);
+      byte[] cut = CutAtMove.ofClosings(List.of(closing), site.input(), 1000).orElseThrow();
+      var landmarks = CutAtMove.landmarksOf(reader, site.input(), cut, true);
+
+      byte[] found = CutAtMove.inMirror(reader, cut, landmarks, "new").orElseThrow();
+      assertThat(new String(found, UTF_8)).contains("\"offsets\":[200]");
+      assertThat(CutAtMove.agreesWithStamps(reader, site.input(), found)).isFalse();
+
+      send.run();
+      assertThat(CutAtMove.inMirror(reader, cut, landmarks, "new")).isEmpty();
     }
   }
 
@@ -310,7 +334,7 @@ class MovedJobIT {
       }
       byte[] cut = empty.replace("\"offsets\":[0]", "\"offsets\":[700]").getBytes(UTF_8);
 
-      var landmarks = CutAtMove.landmarksOf(reader, site.input(), cut);
+      var landmarks = CutAtMove.landmarksOf(reader, site.input(), cut, false);
       byte[] found = CutAtMove.inMirror(reader, cut, landmarks, "new").orElseThrow();
 
       assertThat(new String(found, UTF_8)).contains("\"offsets\":[700]");
