@@ -23,9 +23,25 @@ Records behind an open transaction count as events if that began before the limi
 so a source with fewer events than that among them may be called silent. A source that is steady by day and rare at night is stale in its first 18 pauses.
 A new gateway calls a rare source silent if retention has left it fewer than 19 windows with events.
 
-**What is left.** If producers stamp the input, a new gateway dates the last event by the job's cuts. Among records without events it may then notice a silence later than a running one, by up to a window or the limit, whichever is shorter.
-
 **Tests.** `SilenceJudgeTest`, and `SilentSourceIT.soTheyAreWhileTheirRecordsAreAbortedOrHoldNoEvent`
 
 **After a change of windows.** An independent test of this fix added a query with shorter windows while a source was dead, and the budget was `safe` again for good. The new judge looked for six 5 s windows in a row among cuts that were 10 s apart.
 A source is now steady if it was so by any length of window that the job has had (`SilenceJudgeTest.aSourceThatWasSteady…`).
+
+## A new gateway noticed a silence late (SILENCE-1)
+
+Found by a reading of the code. If producers stamp the input, a new gateway knows only the window of the last event. It took the latest time in that window, which among records without events is the present. So it said `safe` for up to a limit longer than one that kept running.
+
+**Fix.** Until a judge has seen an event for itself, it also counts from the earliest time that the last one can have had. That is a *suspicion*, which makes totals `stale` but is no trouble.
+Nodes report the silences that they are sure of, so `weir status`, which is always a new judge, names a suspected source if a gateway has seen it fall silent.
+
+| Not chosen | Why |
+|---|---|
+| Date the last event by its own stamp | A fast clock would hide a silence, and a mirror that lags would seem silent |
+| Report a suspicion as a trouble | `weir status` would raise an alarm for every live source whose `max_silence` is shorter than its windows |
+
+**Cost.** Where `max_silence` is shorter than a window, totals can be `stale` from a gateway's start, or a change of the job, until the source's next event.
+
+**What is left.** With no gateway, `weir status` can still name such a silence up to a window late. No `safe` rests on that.
+
+**Tests.** `SilenceJudgeTest.aNewJudgeFindsASilence…`, `aJudgeThatStartsAtAnyMoment…` and `aSuspicionEnds…`, and `SilentSourceIT.aNewGatewayAndTheStatus…`.

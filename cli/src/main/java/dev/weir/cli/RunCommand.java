@@ -154,7 +154,7 @@ final class RunCommand implements Callable<Integer> {
             node.history(),
             node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
-        node.reportBudgets(gateway::unjudgedBudgets);
+        node.reportGateway(gateway::findings);
         saveRollupsAtStop(gateway, node);
       } else {
         gateway.markWaiting("This node is warming up.");

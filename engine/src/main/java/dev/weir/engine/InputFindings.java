@@ -11,15 +11,20 @@ import java.util.Objects;
  * @param slowClocks the brokers whose clocks are well behind the others'
  * @param tables those that follow a topic
  * @param budgets those that its gateway cannot judge
+ * @param silences the sources that its gateway has seen fall silent
  */
 public record InputFindings(
     List<InputDoubt> doubts,
     List<SlowClock> slowClocks,
     List<Table> tables,
-    List<UnjudgedBudget> budgets) {
+    List<UnjudgedBudget> budgets,
+    List<Silence> silences) {
 
   public static final InputFindings NONE =
-      new InputFindings(List.of(), List.of(), List.of(), List.of());
+      new InputFindings(List.of(), List.of(), List.of(), List.of(), List.of());
+
+  /** A source's topic has had no event since a time, which is longer than it may. */
+  public record Silence(String topic, long sinceMs) {}
 
   /** A broker's clock is behind by at least so much. */
   public record SlowClock(int broker, long behindMs) {}
@@ -67,6 +72,12 @@ public record InputFindings(
     slowClocks = present(slowClocks);
     tables = present(tables);
     budgets = present(budgets);
+    silences = present(silences);
+  }
+
+  /** What a gateway adds to its node's. */
+  public static InputFindings ofGateway(List<UnjudgedBudget> budgets, List<Silence> silences) {
+    return new InputFindings(List.of(), List.of(), List.of(), budgets, silences);
   }
 
   private static <T> List<T> present(List<T> items) {

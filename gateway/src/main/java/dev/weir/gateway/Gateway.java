@@ -3,6 +3,7 @@ package dev.weir.gateway;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapShare;
+import dev.weir.engine.InputFindings;
 import dev.weir.engine.InputFindings.UnjudgedBudget;
 import dev.weir.engine.Metric;
 import dev.weir.engine.job.JobHistory;
@@ -184,8 +185,14 @@ public final class Gateway implements AutoCloseable {
     brokerWatcher.start();
   }
 
-  /** Those that it cannot judge, in whole or in part. Any thread may ask. */
-  public List<UnjudgedBudget> unjudgedBudgets() {
+  /** For its node's status. Any thread may ask. */
+  public InputFindings findings() {
+    return InputFindings.ofGateway(
+        unjudgedBudgets(), brokerWatcher == null ? List.of() : brokerWatcher.silences());
+  }
+
+  /** Those that it cannot judge, in whole or in part. */
+  private List<UnjudgedBudget> unjudgedBudgets() {
     return budgets == null ? List.of() : budgets.unjudged();
   }
 

@@ -49,7 +49,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   private final ReaderCpuBudget cpu;
   private final JobVersionPipelines pipelines;
   private final NodeTables tables;
-  private final Supplier<List<InputFindings.UnjudgedBudget>> budgets;
+  private final Supplier<InputFindings> ofGateway;
   private final IntSupplier asksFor;
 
   private Future<?> lastReport = CompletableFuture.completedFuture(null);
@@ -69,10 +69,10 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
       ReaderCpuBudget cpu,
       JobVersionPipelines pipelines,
       NodeTables tables,
-      Supplier<List<InputFindings.UnjudgedBudget>> budgets,
+      Supplier<InputFindings> ofGateway,
       IntSupplier asksFor) {
     this.tables = tables;
-    this.budgets = budgets;
+    this.ofGateway = ofGateway;
     this.context = context;
     this.roles = roles;
     this.offer = offer;
@@ -196,7 +196,11 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         Runtime.getRuntime().maxMemory(),
         BrokerClient.fetchQuotasOfThisProcess(),
         new InputFindings(
-            replicas().doubts(), context.clock().slowClocks(), tables.findings(), budgets.get()),
+            replicas().doubts(),
+            context.clock().slowClocks(),
+            tables.findings(),
+            ofGateway.get().budgets(),
+            ofGateway.get().silences()),
         offer.zone(),
         offer.need().cores());
   }

@@ -98,7 +98,7 @@ public final class Node implements AutoCloseable {
   private JobHistoryFollower history;
   private LogClock clock;
   private NodeTables tables;
-  private volatile Supplier<List<InputFindings.UnjudgedBudget>> budgets = List::of;
+  private volatile Supplier<InputFindings> ofGateway = () -> InputFindings.NONE;
   private KafkaSoundness soundness;
   private NoteAndCloseReportSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
@@ -332,7 +332,7 @@ public final class Node implements AutoCloseable {
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
     MetricsAndStatusReporter nodeMetrics =
         new MetricsAndStatusReporter(
-            context, roles, offer, cpu, pipelines, tables, () -> budgets.get(), request::asksFor);
+            context, roles, offer, cpu, pipelines, tables, () -> ofGateway.get(), request::asksFor);
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
     return pipelines;
@@ -348,9 +348,9 @@ public final class Node implements AutoCloseable {
             () -> pipelines.shards(MergerReplicas::mergingLongWindows)));
   }
 
-  /** Has its status say which budgets its gateway cannot judge. */
-  public void reportBudgets(Supplier<List<InputFindings.UnjudgedBudget>> unjudged) {
-    budgets = unjudged;
+  /** Has its status say what its gateway finds of budgets and silences. */
+  public void reportGateway(Supplier<InputFindings> findings) {
+    ofGateway = findings;
   }
 
   /** Completes once the node does its share of the work, which a new one waits for until warm. */

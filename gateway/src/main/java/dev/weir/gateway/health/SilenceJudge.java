@@ -17,7 +17,9 @@ import java.util.stream.Stream;
  *
  * <p>It goes by the committed events that it finds in the log. A probe sees only offsets grow, so
  * that merely says when to look, and dates what is found. A new judge that cannot learn the
- * source's past calls it silent, as of now, since an earlier judge may have. For one thread.
+ * source's past calls it silent, as of now, since an earlier judge may have. One that can date the
+ * last event only roughly <i>suspects</i> a silence from the earliest time that it may have begun,
+ * until it sees an event for itself. For one thread.
  */
 final class SilenceJudge {
 
@@ -69,6 +71,11 @@ final class SilenceJudge {
   private boolean isQuiet;
 
   private OptionalLong silentSinceMs = OptionalLong.empty();
+
+  /** Whether the last event came between two of this judge's own looks. */
+  private boolean hasSeenEvent;
+
+  private OptionalLong suspectedSinceMs = OptionalLong.empty();
 
   /**
    * @param firstMs when the job began to read the source
@@ -123,11 +130,16 @@ final class SilenceJudge {
   }
 
   private boolean isDue(KafkaHealthReport.Input probed, long nowMs) {
-    return ends == null
-        || nowMs - lookedMs >= Math.min(LONGEST_REST_MS, limitMs / LOOKS_IN_A_LIMIT)
-        || (isQuiet
-            ? !hadGrown && probed.lastEventMs() != probedThenMs
-            : nowMs - lastEventMs(probed) >= limitMs);
+    if (ends == null || nowMs - lookedMs >= Math.min(LONGEST_REST_MS, limitMs / LOOKS_IN_A_LIMIT)) {
+      return true;
+    }
+    boolean mayHaveResumed = !hadGrown && probed.lastEventMs() != probedThenMs;
+    if (isQuiet) {
+      return mayHaveResumed;
+    }
+    long dueMs = earliestEventMs(probed) + limitMs;
+    return nowMs - lastEventMs(probed) >= limitMs
+        || (nowMs >= dueMs && (lookedMs < dueMs || mayHaveResumed));
   }
 
   private void look(SourceActivity activity, KafkaHealthReport.Input probed, long nowMs) {
@@ -136,6 +148,7 @@ final class SilenceJudge {
     } else if (activity.hasEventsBetween(ends, activity.ends())) {
       lastEvent = new Between(lookedMs + 1, nowMs);
       isQuiet = false;
+      hasSeenEvent = true;
     }
     hadGrown = ends != null && !ends.equals(activity.ends());
     ends = activity.ends();
@@ -144,11 +157,13 @@ final class SilenceJudge {
     if (!isQuiet) {
       long lastMs = lastEventMs(probed);
       boolean isOver = nowMs - lastMs >= limitMs;
-      boolean isSilent =
-          isOver
+      long earliestMs = earliestEventMs(probed);
+      boolean mayBeSilent =
+          nowMs - earliestMs >= limitMs
               && (steadiness.isEmpty()
                   || steadiness.stream().anyMatch(its -> its.isSteady(activity, nowMs)));
-      silentSinceMs = isSilent ? OptionalLong.of(lastMs) : OptionalLong.empty();
+      silentSinceMs = mayBeSilent && isOver ? OptionalLong.of(lastMs) : OptionalLong.empty();
+      suspectedSinceMs = mayBeSilent ? OptionalLong.of(earliestMs) : OptionalLong.empty();
       isQuiet = isOver;
     }
   }
@@ -168,12 +183,21 @@ final class SilenceJudge {
         found.getAsLong(), activity.offsetsAt(endMs).isPresent() ? Math.min(nowMs, endMs) : nowMs);
   }
 
+  private long lastEventMs(KafkaHealthReport.Input probed) {
+    return withHeldRecords(lastEvent.dated(probed.lastEventMs()), probed);
+  }
+
+  /** For an event from before the first look, the probe's time proves nothing. */
+  private long earliestEventMs(KafkaHealthReport.Input probed) {
+    long lastMs = lastEventMs(probed);
+    return hasSeenEvent ? lastMs : Math.min(lastMs, withHeldRecords(lastEvent.fromMs, probed));
+  }
+
   /**
    * What lies behind an open transaction may be events, if that began before the limit had passed.
    * A producer that only aborts is silent all the same, since its next one begins later.
    */
-  private long lastEventMs(KafkaHealthReport.Input probed) {
-    long committedMs = lastEvent.dated(probed.lastEventMs());
+  private long withHeldRecords(long committedMs, KafkaHealthReport.Input probed) {
     return probed.heldSinceMs() != 0 && probed.heldSinceMs() - committedMs < limitMs
         ? Math.max(committedMs, probed.lastEventMs())
         : committedMs;
@@ -182,8 +206,10 @@ final class SilenceJudge {
   Optional<SilentSource> verdict() {
     String topic = job.topics().get(source);
     String name = job.sources().areSeveral() ? job.sources().list().get(source).name() : topic;
-    return silentSinceMs.stream()
-        .mapToObj(sinceMs -> new SilentSource(source, name, topic, sinceMs, limitMs))
-        .findAny();
+    boolean isSure = silentSinceMs.isPresent();
+    return (isSure ? silentSinceMs : suspectedSinceMs)
+        .stream()
+            .mapToObj(sinceMs -> new SilentSource(source, name, topic, sinceMs, limitMs, isSure))
+            .findAny();
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The rules that turn evidence into troubles. Nodes report through Kafka, so while Kafka takes no
@@ -73,7 +74,7 @@ public final class TroubleDetector {
       if (kafka.hasFitInputs()) {
         NodeTroubleDetector.fetchQuota(evidence.nodes()).ifPresent(troubles::add);
         troubles.addAll(NodeTroubleDetector.slowNodes(evidence.nodes()));
-        evidence.silentSources().forEach(this::reportSilence);
+        sureSilences().forEach(this::reportSilence);
         checkNoInput(kafka);
         checkOverload(kafka.input());
       }
@@ -222,6 +223,22 @@ public final class TroubleDetector {
     }
   }
 
+  /** One that this process only suspects is sure if a gateway that ran earlier has seen it. */
+  private List<SilentSource> sureSilences() {
+    return evidence.silentSources().stream()
+        .flatMap(
+            source ->
+                source.isSure()
+                    ? Stream.of(source)
+                    : evidence.nodes().stream()
+                        .filter(node -> !node.silent())
+                        .flatMap(node -> node.status().input().silences().stream())
+                        .filter(seen -> source.topic().equals(seen.topic()))
+                        .limit(1)
+                        .map(seen -> source.surelySince(seen.sinceMs())))
+        .toList();
+  }
+
   private void reportSilence(SilentSource source) {
     add(
         Cause.NO_INPUT,
@@ -248,7 +265,7 @@ public final class TroubleDetector {
       }
       lastMs = Math.max(lastMs, itsMs);
     }
-    if (nowMs - lastMs < NO_INPUT_MS || !evidence.silentSources().isEmpty()) {
+    if (nowMs - lastMs < NO_INPUT_MS || !sureSilences().isEmpty()) {
       return;
     }
     boolean wasBusy = evidence.windows().stream().anyMatch(w -> w.events() >= BUSY_WINDOW_EVENTS);

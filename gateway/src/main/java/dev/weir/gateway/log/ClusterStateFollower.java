@@ -1,12 +1,14 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.job.Job;
+import dev.weir.engine.InputFindings.Silence;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.InputProbeConfig;
 import dev.weir.gateway.health.SilenceWatch;
+import dev.weir.gateway.health.SilentSource;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.FollowFrom;
@@ -92,6 +94,14 @@ public final class ClusterStateFollower implements AutoCloseable {
         Thread.sleep(SILENCE_STEP_MS);
       }
     }
+  }
+
+  /** Those that it is sure of. */
+  public List<Silence> silences() {
+    return cluster.silentSources().stream()
+        .filter(SilentSource::isSure)
+        .map(source -> new Silence(source.topic(), source.sinceMs()))
+        .toList();
   }
 
   /** Until then, a total could seem fresh though a source is silent. */

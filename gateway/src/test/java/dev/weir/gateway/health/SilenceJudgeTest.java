@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SilenceJudgeTest {
   private static final long START_MS = 1_800_000_000_000L;
@@ -89,8 +89,14 @@ class SilenceJudgeTest {
   }
 
   private Optional<Long> silentSince(SilenceJudge judge, long probedMs, long nowMs) {
+    return verdictOf(judge, probedMs, nowMs)
+        .filter(SilentSource::isSure)
+        .map(SilentSource::sinceMs);
+  }
+
+  private Optional<SilentSource> verdictOf(SilenceJudge judge, long probedMs, long nowMs) {
     judge.step(new KafkaHealthReport.Input(1, probedMs, 0, 1, List.of(), heldSinceMs, ""), nowMs);
-    return judge.verdict().map(SilentSource::sinceMs);
+    return judge.verdict();
   }
 
   @ParameterizedTest
@@ -239,15 +245,55 @@ class SilenceJudgeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: SILENCE-1 a new gateway dates the last event by the job's cuts",
-      withExceptions = AssertionError.class)
   void aNewJudgeFindsASilenceAmongRecordsWithoutEventsThoughProducersStampThem() {
     window = "INTERVAL '1' HOUR";
     long nowMs = sendIn(0) + 100_000;
     records.add(nowMs);
 
-    assertThat(silentSince(judge("10s"), nowMs, nowMs)).isPresent();
+    assertThat(verdictOf(judge("10s"), nowMs, nowMs)).isPresent();
+  }
+
+  /** The probe has the time of records without events, or of a clock that is ahead. */
+  @ParameterizedTest
+  @CsvSource({"'', 10, false", "10s, 10, true", "10s, 60, false", "25s, 10, false"})
+  void aJudgeThatStartsAtAnyMomentHasAVerdictWheneverOneThatKeptRunningHas(
+      String setting, int windowS, boolean brokersStamp) {
+    isStamped = brokersStamp;
+    window = "INTERVAL '%d' SECOND".formatted(windowS);
+    SilenceJudge running = judge(setting);
+    List<SilenceJudge> started = new ArrayList<>();
+    int verdicts = 0;
+    for (long nowMs = START_MS; nowMs < START_MS + 130_000; nowMs += 250) {
+      records.add(nowMs);
+      recordedToMs = nowMs - 500;
+      if (nowMs < START_MS + 72_300) {
+        events.add(nowMs);
+      }
+      started.add(judge(setting));
+      boolean isSilent = verdictOf(running, nowMs, nowMs).isPresent();
+      verdicts += isSilent ? 1 : 0;
+      for (SilenceJudge judge : started) {
+        boolean hasVerdict = verdictOf(judge, nowMs, nowMs).isPresent();
+        // A judge that saw the last event dates it by its own looks, which are up to 5 s apart.
+        if (isSilent && started.indexOf(judge) >= 72_300 / 250) {
+          assertThat(hasVerdict).as("at %d", nowMs - START_MS).isTrue();
+        }
+      }
+    }
+    assertThat(verdicts).isPositive();
+  }
+
+  @Test
+  void aSuspicionEndsWithTheFirstEventThatTheJudgeSees() {
+    window = "INTERVAL '1' HOUR";
+    SilenceJudge judge = judge("2m");
+    long lastMs = sendIn(100);
+    assertThat(verdictOf(judge, lastMs, lastMs + 9900))
+        .hasValueSatisfying(its -> assertThat(its.isSure()).isFalse());
+
+    lastMs = sendIn(101);
+
+    assertThat(verdictOf(judge, lastMs, lastMs)).isEmpty();
   }
 
   @Test

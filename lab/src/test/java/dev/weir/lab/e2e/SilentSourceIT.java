@@ -158,6 +158,55 @@ class SilentSourceIT {
     }
   }
 
+  /** No cut dates the last event, unless the hour ends meanwhile. */
+  @Test
+  void aNewGatewayAndTheStatusKnowOfASilenceThatBeganInALongWindow() throws Exception {
+    String job =
+        """
+        topic: impressions
+        each: item
+        max_items: 5
+        max_silence: 8s
+        fields: {c: {type: text}}
+        queries:
+          world:
+            sql: SELECT COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '1' HOUR)
+        """;
+    AtomicBoolean hasEvents = new AtomicBoolean(true);
+    var sender = Executors.newSingleThreadScheduledExecutor();
+    try (Site site = new Site(folder, "30s", job);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      Runnable send =
+          () -> {
+            String items = hasEvents.get() ? "[{\"c\":\"a\"}]" : "[]";
+            var unusedAck = producer.send(new ProducerRecord<>(site.input(), items));
+          };
+      var unused = sender.scheduleWithFixedDelay(send, 0, 100, TimeUnit.MILLISECONDS);
+      int first = FreePorts.free();
+      site.startNodeOn(first);
+      await().atMost(Site.PATIENCE).until(() -> !isSilent(first));
+      hasEvents.set(false);
+      await().atMost(Site.PATIENCE).until(() -> isSilent(first));
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> site.status().lines().toString().contains("nothing is being written"));
+      int second = FreePorts.free();
+      site.startNodeOn(second, "--roles", "gateway");
+      assertThat(isSilent(second)).isTrue();
+
+      hasEvents.set(true);
+      await().atMost(Site.PATIENCE).until(() -> !isSilent(second));
+    } finally {
+      sender.shutdownNow();
+    }
+  }
+
+  private boolean isSilent(int port) {
+    return awaitTotals(port, "world").contains("\"stale_sources\":[\"");
+  }
+
   /** The first that a gateway gives. */
   private String awaitTotals(int port, String query) {
     String url = "http://127.0.0.1:%d/api/queries/%s/totals?last=1h".formatted(port, query);
