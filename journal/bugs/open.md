@@ -11,7 +11,6 @@
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
-| BUDGET-9 | A budget [lacks the spend of a partly composed name](gateway/budget-rows-differ-from-a-join.md) | `BudgetTotalsTest` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
@@ -40,9 +39,7 @@
 | TABLES-28 | An outage's changes to a table are dated only if they are in order or fit the heap | `TableCopierTest` |
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
-| SILENCE-1 | A new gateway [notices a silence late](gateway/silence-by-offsets.md) if producers stamp the input and send records without events | `SilenceJudgeTest` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
-| MOVE-7 | [A move onto a mirror that stamps anew](moves/move-onto-mirror.md) counts what it copied late twice, once that time is accepted | `MovedJobIT` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
 
@@ -66,6 +63,5 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-44 | `regions=all` is stale with very many groups |
 | K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md) |
 | K-21 | All roles share one principal |
-| K-3 | A limit that is changed while no gateway runs [is dated by its stamp](gateway/alerts-by-the-wrong-limit.md) |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
 | DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |

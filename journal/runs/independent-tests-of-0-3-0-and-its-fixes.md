@@ -25,7 +25,7 @@ It did not judge P3, P14, P20, P22, P23, P25 to P27, P29, P30, P33 or P51, and l
 | `BST` was read as UTC | No | [Fixed](../bugs/sql/zone-names-that-are-shared.md) |
 | The bot ignored `lateness` | No | [Fixed](../bugs/gateway/example-bot.md) |
 | A row kept a cached spend when its other spelling's row went | Yes | [Fixed](../bugs/gateway/budget-rows-differ-from-a-join.md) |
-| A budget lacks a partly composed name | No | Open, as BUDGET-9 |
+| A budget lacks a partly composed name | No | [Fixed](../bugs/gateway/budget-rows-differ-from-a-join.md) |
 | An export by step refuses its own topic after a restore | Yes | It stays: the copy may be older than the exported steps. The changelog says to use a new topic |
 
 No limited token saw another group in 152 requests. An upgrade from format 6 with eight kinds of query was exact, and copies from both releases loaded.
@@ -46,7 +46,7 @@ These were read from the code.
 - A bill's search misses late events in a new format if the query was also renamed, and late records that are longer than their own version's `max_items`.
 - In Avro, a union's scalar branch on the path of `each` reads as having no items.
 - Exact windows of format 6 are not marked unverified for aborted transactions, Debezium's mark under `each`, ids in headers, or a backfill in the repeated hour.
-- If Kafka refuses a budget's history topic, a restart can still lack rows whose records have expired. Each budget has a follower of its own, and with 28 of them results stalled on full cores.
+- Each budget has a follower of its own, and with 28 of them results stalled on full cores.
 - A budget's row stayed unsafe for 80 s after its bootstrap broker died, once.
 - Two `accept`s of parts of one doubt may undo each other. A killed load that is followed by an older copy may leave the time between them lost.
 - A power cut of all brokers inside a transaction of `unique`, and a full disk under its ids.

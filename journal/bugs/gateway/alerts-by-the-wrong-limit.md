@@ -11,7 +11,15 @@ Found by independent tests. The names are those of the outside cases.
 
 [The decision](../../decisions/budget-tables.md) has the options.
 
-**What is left.** A change that came while no gateway ran has only its stamp. If that is from a slow producer, and before midnight, the day before is still judged by it.
+**The rest of K-3.** A change that came while no gateway ran has only its stamp. A slow clock after midnight and a true one before it leave the same record, so the day's limit cannot be known. It was taken to be the new one, with a `surely`.
+A change that a producer stamped now also has the time at which it was found (`RowChange.foundMs`). If a period ended between the two, both limits are judged, and neither gives more than a `maybe`.
+
+| Not chosen | Why |
+|---|---|
+| Date it when it was found | A raise at noon would then leave a false `surely` by the old limit |
+| Write no alert | A day that really overspent its new limit during an outage would never be told of |
+
+**What is left.** A stamp after midnight is believed. If that clock was fast, the day is judged by a limit that it did have until just before its end.
 A gateway that starts after the history has begun a new chapter does not know the limits from before that. It then writes no alert, and never a false one.
 
-**Tests.** `AlertsTest.aLimitThatIsCutBack…`, `aCutThatIsFound…`, `aDayIsJudgedByTheLimit…` and `theRowsThatAVersionLists…`. `BudgetRestartTest.aSlowClock…`, `aDayKeeps…` and `aDayIsNotJudged…`.
+**Tests.** `AlertsTest.aLimitThatIsCutBack…`, `aCutThatIsFound…`, `aDayIsJudgedByTheLimit…` and `theRowsThatAVersionLists…`. `BudgetRestartTest.aSlowClock…`, `aLimitThatOnlyAProducersStamp…`, `aDayKeeps…` and `aDayIsNotJudged…`.

@@ -14,7 +14,20 @@ Found by an independent test: the outside cases `others/budget_rows_repeated`, `
 
 **Tests.** `BudgetSettingsTest.aListedRow…`, `BudgetRestartTest.aRowOutlasts…` and `aRecordThatNamesNoGroup…`, and `BudgetTotalsTest.aRowHasTheSpendOfItsOtherSpelling…`.
 
-**Still open (BUDGET-9).** An independent test of this fix spelt a name partly composed in its events. A join normalizes the event's name, and finds the row. A budget looks only for the row's two normal forms, so it was `safe` with exactly 0 at 700 of 500.
-The spellings of a name cannot be listed, so the fix is to normalize each group that is not ASCII as totals are read. `BudgetTotalsTest.aRowHasTheSpendOfASpellingThatIsPartlyComposed` is expected to fail.
+## A name that is partly composed (BUDGET-9)
+
+An independent test of this fix spelt a name partly composed in its events. A join normalizes the event's name, and finds the row. A budget looked only for the row's two normal forms, so it was `safe` with exactly 0 at 700 of 500.
+The same holds for the Kelvin sign in place of `K`, and for a group with one field composed and another not. A reading of the code found that another spelling's invalid events did not widen the row either.
+
+**Fix.** The spellings of a name cannot be listed, so each table of totals lists its groups that are in neither normal form (`OddSpellings`). One rule says which row has a group's spend (`BudgetTable.ownerOf`): its own, else the one that a join finds, else another spelling's.
+
+| Not chosen | Why |
+|---|---|
+| Normalize names in readers | It adds to the path of every event, changes results, and mends no stored total |
+| Normalize every group whenever a budget is read | A sweep of 250,000 rows would read every table 250 times |
+
+**Cost.** A gateway with budgets reads each table's names once more, and decodes those that are not ASCII. It keeps 8 bytes for each odd one. That was not timed.
+
+**Tests.** `BudgetTotalsTest.aRowHasTheSpendOfASpellingThatIsPartlyComposed`, `eachSpellingIsCountedOnce…` and `aRowAllowsForTheInvalidEvents…`.
 
 The same test deleted the row of one spelling. The other row then owned its 700, but stayed `safe` on a cached 0 until the next window. A row that comes or goes now clears what is known of its other spellings' rows (`BudgetTotalsTest.aRowHasTheSpendOfItsOtherSpelling…`).

@@ -7,8 +7,10 @@ import static dev.weir.gateway.Log.exact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.sample.UnusedByGroup.Counts;
 import dev.weir.engine.InputFindings.BudgetFault;
 import dev.weir.engine.InputFindings.UnjudgedBudget;
+import dev.weir.engine.result.UnusedGroupsRecord;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.budget.Alert;
@@ -32,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Budgets whose totals are sampled, large or refused. */
 class BudgetTotalsTest {
@@ -197,14 +198,58 @@ class BudgetTotalsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BUDGET-9, a budget lacks the spend of a name that is partly composed",
-      withExceptions = AssertionError.class)
   void aRowHasTheSpendOfASpellingThatIsPartlyComposed() {
     job.put("\u00e9t\u00e9", 500);
     job.spend(0, 1, "\u00e9te\u0301", 700);
 
     assertThat(firstOf(daily()).spending().spent().low()).isEqualTo(700);
+  }
+
+  /** The Kelvin sign is another spelling of K, and a join prefers the composed row. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachSpellingIsCountedOnceAndAlertsWhereverItsFieldIs(boolean leads) {
+    String order = leads ? "campaign_id, region" : "region, campaign_id";
+    restart(
+        file -> file.replaceFirst("SECOND\\), campaign_id, region", "SECOND), " + order),
+        Long.MAX_VALUE);
+    List.of("\u00e9t\u00e9", "e\u0301te\u0301", "K", "\u00e0a\u0300")
+        .forEach(name -> job.put(name, 500));
+    job.spend(0, 1, "other", 1);
+    BudgetWatch watch = judged();
+    Log.Draft window = job.log.window(1, 0);
+    IntStream.range(0, 20_000).forEach(nth -> window.row("c" + nth, "east", 1));
+    for (String region : List.of("east", "Que\u0301bec")) {
+      window.row("\u00e9te\u0301", region, 100).row("e\u0301t\u00e9", region, 200);
+      window.row("\u212a", region, 10).row("a\u0300\u00e0", region, 1);
+    }
+    job.served.add(window.commit());
+
+    assertThat(daily().standingsOf(daily().table().select(GroupFilter.ALL), true))
+        .extracting(row -> row.spending().spent().low())
+        .containsExactly(20.0, 0.0, 2.0, 600.0);
+    watch.step(job.served.clock.getAsLong(), 0);
+    assertThat(alerts).isNotEmpty().allMatch(its -> its.group().value(0).equals("\u00e9t\u00e9"));
+
+    job.put("\u00e0\u00e0", 500);
+    assertThat(daily().standingsOf(daily().table().select(GroupFilter.ALL), true))
+        .extracting(row -> row.spending().spent().low())
+        .containsExactly(20.0, 0.0, 0.0, 2.0, 600.0);
+  }
+
+  @Test
+  void aRowAllowsForTheInvalidEventsOfAnotherSpelling() {
+    job.put("\u00e9t\u00e9", 5000);
+    var own = new UnusedGroupsRecord.Listed(List.of("\u00e9te\u0301", "east"), new Counts(2, 0, 0));
+    job.served.add(
+        job.log
+            .window(0, 0)
+            .row("tidy", "east", 100)
+            .with("events_invalid", 2)
+            .with("unused_by_group", Map.of("listed", List.of(own), "others", Counts.NONE))
+            .commit());
+
+    assertThat(firstOf(daily()).reasons()).containsExactly(HoldReason.MAYBE_SPENT);
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class HistoryFollower implements AutoCloseable {
   private static final long ASK_EVERY_MS = 10_000;
   private static final long REST_MS = 30;
 
-  /** A history that is in no topic. */
+  /** A history that is in no topic. It leaves its mark, since the next one will lack its rows. */
   private final class Unsaved {
     final TableHistory history = new TableHistory(table, 0, /* staysInChapter= */ false);
     final TableCopier copier;
@@ -35,6 +35,7 @@ public final class HistoryFollower implements AutoCloseable {
 
     Unsaved(long nowMs) {
       Optional<Inheritance> inheritance = Inheritance.read(host.kafka(), others);
+      boolean hadHistory = CopyMark.existsOrWrite(host.kafka(), table);
       var topic = KafkaTableTopic.of(host.kafka(), table);
       copier =
           new TableCopier(
@@ -51,7 +52,7 @@ public final class HistoryFollower implements AutoCloseable {
               copier,
               StepComposer.Sizes.USUAL,
               Long.MAX_VALUE,
-              () -> false,
+              () -> hadHistory,
               host.spareBytes());
       onNewHistory.accept(history);
     }

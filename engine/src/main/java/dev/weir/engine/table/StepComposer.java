@@ -69,6 +69,7 @@ final class StepComposer {
     this.firstPaneMs = firstPaneMs;
     this.hadHistory = hadHistory;
     this.spareBytes = spareBytes;
+    copier.followLostCopyIf(hadHistory);
   }
 
   /** The step after the history's last, if there is anything to say. */

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -112,6 +113,7 @@ final class TableCopier implements AutoCloseable {
   /** Null unless one is under way. */
   private Sweep sweep;
 
+  private BooleanSupplier hadCopy = () -> false;
   private boolean hasSwept;
   private boolean hasCaughtUp;
 
@@ -215,6 +217,11 @@ final class TableCopier implements AutoCloseable {
   /** Makes every row unknown until now, so that each key's changes so far take one row's memory. */
   void stopDatingChanges() {
     stopsDating = true;
+  }
+
+  /** Tells it whether an earlier copy is lost, which may have had rows that have expired since. */
+  void followLostCopyIf(BooleanSupplier wasOne) {
+    hadCopy = wasOne;
   }
 
   /** Has it begin with some {@link HistoryRepairs}. */
@@ -358,16 +365,20 @@ final class TableCopier implements AutoCloseable {
         lost.addUntracedRecords(positions.length);
       }
       if (hasLostToTrimming) {
-        doubtAbsentRows();
+        doubtAbsentRows(parser.lostOfAnyJoinKey());
+      } else if (freshMs == 0 && isTrimmed() && hadCopy.getAsBoolean()) {
+        // What is left of one partition may be older than what has expired in another.
+        boolean mayBeSuperseded = table.isOfBudget() && positions.length > 1;
+        doubtAbsentRows(mayBeSuperseded ? parser.lostOfEveryJoinKey() : parser.lostOfAnyJoinKey());
       }
       conclude();
     }
   }
 
   /** Nothing takes the place of a trimmed record, so its row may be lacking from now on. */
-  private void doubtAbsentRows() {
+  private void doubtAbsentRows(byte[] unknown) {
     byte[] key = LostRecords.TRIMMED_ROWS_KEY.getBytes(StandardCharsets.UTF_8);
-    batch.add(new RowChange(key, parser.lostOfAnyJoinKey(), earliestMs));
+    batch.add(new RowChange(key, unknown, earliestMs));
     LOG.warn(
         "Records of topic {} expired unread, so events that find no row in table {} are invalid."
             + " Write its rows again, and then a tombstone with the key {}",
@@ -684,12 +695,14 @@ final class TableCopier implements AutoCloseable {
 
   /**
    * A change with the time when it was made. Whatever its stamp says, that is by now, and after the
-   * last look at the topic that did not find it.
+   * last look at the topic that did not find it. A producer's stamp may be slow, so then only the
+   * present is sure to be no earlier.
    */
   private RowChange dateByStamp(
       ConsumerRecord<byte[], byte[]> record, RowChange change, long nowMs) {
     long madeMs = Math.max(isNew(record) ? freshMs : 0, Math.min(record.timestamp(), nowMs));
-    return new RowChange(change.recordKey(), change.cells(), madeMs);
+    boolean isSure = record.timestampType() == TimestampType.LOG_APPEND_TIME;
+    return new RowChange(change.recordKey(), change.cells(), madeMs, isSure ? 0 : nowMs);
   }
 
   /** A new record's change, with the time from which it holds. */

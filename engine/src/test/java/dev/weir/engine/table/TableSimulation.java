@@ -52,6 +52,7 @@ final class TableSimulation {
   long roomBytes = Long.MAX_VALUE;
   long mostBytes;
   boolean inherits = true;
+  private boolean hadHistory;
 
   /** It is given each pane once, as soon as that is settled. */
   LongConsumer onPane = paneMs -> {};
@@ -89,6 +90,15 @@ final class TableSimulation {
     history = new TableHistory(table, start, false);
     replay(start, history);
     nowMs += outageMs;
+  }
+
+  /** As when a gateway restarts that kept the history only in its memory. */
+  void loseHistory() {
+    hadHistory = true;
+    history = new TableHistory(table, 0, false);
+    steps.clear();
+    composer = null;
+    nextPaneMs = Long.MAX_VALUE;
   }
 
   /** Adds or removes a column, which begins a new history. It waits for the first copy. */
@@ -255,7 +265,12 @@ final class TableSimulation {
 
       composer =
           new StepComposer(
-              history, copier, sizes, firstPaneMs, () -> false, () -> roomBytes - history.bytes());
+              history,
+              copier,
+              sizes,
+              firstPaneMs,
+              () -> hadHistory,
+              () -> roomBytes - history.bytes());
     }
     composer.next(SCHEDULE, nowMs).ifPresent(this::append);
   }

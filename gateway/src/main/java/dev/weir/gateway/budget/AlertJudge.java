@@ -207,7 +207,15 @@ public final class AlertJudge {
       Function<Allotment, BudgetPeriod> past =
           row ->
               before.computeIfAbsent(present.apply(row).startMs() - 1, adder::periodsAt).apply(row);
-      judge(view, adder, rows, past, (row, spending, headroom) -> {});
+      Verdicts unheard = (row, spending, headroom) -> {};
+      judge(view, adder, rows, past, row -> row.atEndOf(past), unheard);
+      judge(
+          view,
+          adder,
+          rows,
+          past,
+          row -> row.atEndOf(past).flatMap(its -> its.ifStampWasSlow(past)),
+          unheard);
     }
     List<HoldReason> lacks = new ArrayList<>();
     judge(
@@ -215,6 +223,7 @@ public final class AlertJudge {
         adder,
         rows,
         present,
+        row -> row.atEndOf(present),
         (row, spending, headroom) -> {
           row.headroom = headroom;
           row.headroomUntilMs = spending.period().endMs();
@@ -241,13 +250,15 @@ public final class AlertJudge {
       SpendingAdder adder,
       List<Allotment> rows,
       Function<Allotment, BudgetPeriod> periodOf,
+      Function<Allotment, Optional<Allotment>> atItsEnd,
       Verdicts verdicts) {
     long knownFromMs = Math.max(view.definedMs(), table.doubtedUntilMs());
     List<Allotment> judged = new ArrayList<>();
     List<Allotment> asThen = new ArrayList<>();
     for (Allotment row : rows) {
       Optional<Allotment> then =
-          row.atEndOf(periodOf)
+          atItsEnd
+              .apply(row)
               .filter(its -> !Double.isNaN(its.terms.limit()))
               .filter(its -> knownFromMs < periodOf.apply(its).endMs());
       if (then.isPresent()) {
@@ -272,7 +283,7 @@ public final class AlertJudge {
     for (double threshold : view.budget().notifyAt()) {
       // 7% of 100 is a little over 7 in doubles. A limit of 0 is reached by any spend.
       double amount = Math.max(Double.MIN_VALUE, threshold * limit * (1 - 0x1p-51));
-      boolean isSure = spending.spent().low() >= amount;
+      boolean isSure = spending.spent().low() >= amount && row.wasSurelySetIn(spending.period());
       if (isSure || most >= amount) {
         found.accept(
             new Alert(

@@ -33,15 +33,16 @@ public final class Allotment {
     }
   }
 
-  private record Former(Terms terms, long fromMs, long untilMs, long cutFromMs) {
+  private record Former(
+      Terms terms, ChangeTime made, Terms lastSeen, long untilMs, long cutFromMs) {
     Former endingBy(long timeMs) {
-      return new Former(terms, fromMs, Math.min(untilMs, timeMs), cutFromMs);
+      return new Former(terms, made, lastSeen, Math.min(untilMs, timeMs), cutFromMs);
     }
 
     boolean sawEndOf(Budget.Period length) {
       return length != Budget.Period.LIFETIME
           && !terms.isBad
-          && fromMs < BudgetPeriod.holding(untilMs, length, terms.zone).startMs();
+          && made.stampedMs() < BudgetPeriod.holding(untilMs, length, terms.zone).startMs();
     }
   }
 
@@ -54,7 +55,13 @@ public final class Allotment {
   final byte[] name;
 
   /** When the row came to say this. */
-  final long changedMs;
+  private final ChangeTime made;
+
+  /**
+   * What a gateway last saw it say, if a period ended between this change's stamp and its finding;
+   * or else null. That period may have ended with either.
+   */
+  private final Terms lastSeen;
 
   /** If its limit was a cut, when the higher one had been set; or else 0. */
   final long cutFromMs;
@@ -72,48 +79,72 @@ public final class Allotment {
   long headroomUntilMs = BudgetPeriod.NEVER;
 
   /** For a group that had no row. */
-  Allotment(Terms terms, long changedMs) {
-    this(terms, changedMs, 0, List.of());
+  Allotment(Terms terms, ChangeTime made) {
+    this(terms, made, null, 0, List.of());
   }
 
-  private Allotment(Terms terms, long changedMs, long cutFromMs, List<Former> formers) {
+  private Allotment(
+      Terms terms, ChangeTime made, Terms lastSeen, long cutFromMs, List<Former> formers) {
     this.terms = terms;
-    name = SortableName.spell(terms.group.asList().toArray(String[]::new));
-    this.changedMs = changedMs;
+    name = SortableName.spell(terms.group.toArray());
+    this.made = made;
+    this.lastSeen = lastSeen;
     this.cutFromMs = cutFromMs;
     this.formers = formers;
   }
 
   /** The row that takes its place at some time, which may be before its own. */
-  Allotment changedTo(Terms next, long atMs, Budget.Period length) {
+  Allotment changedTo(Terms next, ChangeTime at, Budget.Period length) {
+    long atMs = at.stampedMs();
     List<Former> kept =
         Stream.concat(
-                Stream.of(new Former(terms, changedMs, atMs, cutFromMs)),
+                Stream.of(new Former(terms, made, lastSeen, atMs, cutFromMs)),
                 formers.stream().map(former -> former.endingBy(atMs)))
             .filter(former -> former.sawEndOf(length))
             .limit(PERIODS_JUDGED)
             .toList();
     boolean isCut = !terms.isBad && (Double.isNaN(terms.limit) || next.limit < terms.limit);
+    boolean spansAnEnd =
+        length != Budget.Period.LIFETIME
+            && BudgetPeriod.holding(atMs, length, next.zone).endMs() <= at.surelyMs();
+    Terms seen = made.surelyMs() <= atMs ? terms : lastSeen;
     return new Allotment(
-        next, atMs, next.limit == terms.limit ? cutFromMs : isCut ? changedMs : 0, kept);
+        next,
+        at,
+        spansAnEnd ? seen : null,
+        next.limit == terms.limit ? cutFromMs : isCut ? made.stampedMs() : 0,
+        kept);
   }
 
   /**
-   * The row as it was at the end of some period, or as it is if that is yet to come. No limit holds
-   * for a period that had ended when it was set.
+   * The row as it was at the end of some period, going by stamps, or as it is if that is yet to
+   * come. No limit holds for a period that had ended when it was set.
    */
   Optional<Allotment> atEndOf(Function<Allotment, BudgetPeriod> periodOf) {
-    if (changedMs < periodOf.apply(this).endMs()) {
+    if (made.stampedMs() < periodOf.apply(this).endMs()) {
       return Optional.of(this);
     }
     for (Former former : formers) {
-      var row = new Allotment(former.terms, former.fromMs, former.cutFromMs, List.of());
+      var row =
+          new Allotment(former.terms, former.made, former.lastSeen, former.cutFromMs, List.of());
       long endMs = periodOf.apply(row).endMs();
-      if (former.fromMs < endMs && endMs <= former.untilMs) {
+      if (former.made.stampedMs() < endMs && endMs <= former.untilMs) {
         return Optional.of(row);
       }
     }
     return Optional.empty();
+  }
+
+  /** False if only a producer's stamp says that it was set before some period ended. */
+  boolean wasSurelySetIn(BudgetPeriod period) {
+    return made.surelyMs() < period.endMs();
+  }
+
+  /** The row that such a period ended with instead, if that stamp was slow. */
+  Optional<Allotment> ifStampWasSlow(Function<Allotment, BudgetPeriod> periodOf) {
+    return lastSeen == null || wasSurelySetIn(periodOf.apply(this))
+        ? Optional.empty()
+        : Optional.of(new Allotment(lastSeen, made));
   }
 
   public GroupKeyValues group() {

@@ -4,6 +4,7 @@ import dev.weir.core.job.Budget;
 import dev.weir.core.job.Field;
 import dev.weir.gateway.row.GroupFilter;
 import dev.weir.gateway.row.GroupKeyValues;
+import dev.weir.query.table.UnicodeSpellings;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,7 +34,7 @@ public final class BudgetTable {
 
   private static final AtomicLong EDITIONS = new AtomicLong();
 
-  private record Claim(Object recordKey, Allotment.Terms terms, long changedMs) {}
+  private record Claim(Object recordKey, Allotment.Terms terms, ChangeTime made) {}
 
   private final Budget budget;
   private final List<Field> groupFields;
@@ -44,6 +45,10 @@ public final class BudgetTable {
   private final Map<GroupKeyValues, List<Claim>> claimsByGroup = new HashMap<>();
 
   private final Map<GroupKeyValues, Allotment> rows = new ConcurrentSkipListMap<>();
+
+  /** The groups of rows that are in neither normal form, in order, by their composed spelling. */
+  private final Map<GroupKeyValues, List<GroupKeyValues>> oddGroups = new ConcurrentHashMap<>();
+
   private final Queue<Allotment> unjudged = new ConcurrentLinkedQueue<>();
   private final AtomicInteger badRows = new AtomicInteger();
 
@@ -70,20 +75,29 @@ public final class BudgetTable {
    * @param cells each column's text or units, or null if it is null or bad
    */
   public void put(Object recordKey, List<String> cells, IntPredicate isBad, long changedMs) {
+    put(recordKey, cells, isBad, ChangeTime.of(changedMs));
+  }
+
+  void put(Object recordKey, List<String> cells, IntPredicate isBad, ChangeTime made) {
     Optional<Allotment.Terms> terms = termsOf(cells, isBad);
-    replace(recordKey, terms, changedMs);
+    replace(recordKey, terms, made);
     if (terms.isEmpty() && budget.by().stream().anyMatch(isBad::test)) {
       nameless.add(recordKey);
     }
   }
 
   public void remove(Object recordKey, long changedMs) {
-    replace(recordKey, Optional.empty(), changedMs);
+    remove(recordKey, ChangeTime.of(changedMs));
+  }
+
+  void remove(Object recordKey, ChangeTime made) {
+    replace(recordKey, Optional.empty(), made);
   }
 
   /** Makes the table stale until a key is removed, since any row may be out of date. */
   void doubtEveryRow(Object recordKey) {
     doubts.add(recordKey);
+    nameless.add(recordKey);
   }
 
   /**
@@ -103,12 +117,14 @@ public final class BudgetTable {
     Stream.concat(byRecordKey.keySet().stream(), byGroup.keySet().stream())
         .distinct()
         .toList()
-        .forEach(group -> replace(group, Optional.ofNullable(byGroup.get(group)), changedMs));
+        .forEach(
+            group ->
+                replace(group, Optional.ofNullable(byGroup.get(group)), ChangeTime.of(changedMs)));
   }
 
-  private void replace(Object recordKey, Optional<Allotment.Terms> terms, long changedMs) {
+  private void replace(Object recordKey, Optional<Allotment.Terms> terms, ChangeTime made) {
     Optional<Claim> old = Optional.ofNullable(byRecordKey.remove(recordKey));
-    Optional<Claim> own = terms.map(its -> new Claim(recordKey, its, changedMs));
+    Optional<Claim> own = terms.map(its -> new Claim(recordKey, its, made));
     own.ifPresent(claim -> byRecordKey.put(recordKey, claim));
     Stream.concat(own.stream(), old.stream())
         .map(claim -> claim.terms.group())
@@ -122,16 +138,16 @@ public final class BudgetTable {
                             claimsByGroup.getOrDefault(group, List.of()).stream()
                                 .filter(claim -> !claim.recordKey.equals(recordKey)))
                         .toList(),
-                    changedMs));
+                    made));
     nameless.remove(recordKey);
     if (doubts.contains(recordKey)) {
-      doubtedUntilMs = Math.max(doubtedUntilMs, changedMs);
+      doubtedUntilMs = Math.max(doubtedUntilMs, made.surelyMs());
       doubts.remove(recordKey);
     }
   }
 
   /** Gives a group the row of its latest claim, unless it has that already. */
-  private void settle(GroupKeyValues group, List<Claim> claims, long changedMs) {
+  private void settle(GroupKeyValues group, List<Claim> claims, ChangeTime made) {
     Allotment old = rows.get(group);
     if (claims.isEmpty()) {
       claimsByGroup.remove(group);
@@ -142,11 +158,9 @@ public final class BudgetTable {
       if (old != null && old.terms.equals(terms)) {
         return;
       }
-      long sinceMs = Math.max(changedMs, claims.get(0).changedMs);
+      ChangeTime since = made.notBefore(claims.get(0).made);
       Allotment row =
-          old == null
-              ? new Allotment(terms, sinceMs)
-              : old.changedTo(terms, sinceMs, budget.period());
+          old == null ? new Allotment(terms, since) : old.changedTo(terms, since, budget.period());
       rows.put(group, row);
       badRows.addAndGet(terms.isBad() ? 1 : 0);
       if (isJudged) {
@@ -155,11 +169,43 @@ public final class BudgetTable {
     }
     badRows.addAndGet(old != null && old.terms.isBad() ? -1 : 0);
     if (old == null || claims.isEmpty()) {
-      RespeltGroups.otherSpellingsOf(group).stream()
-          .flatMap(other -> find(other).stream())
-          .forEach(this::judgeAfresh);
+      if (UnicodeSpellings.isOdd(group.toArray())) {
+        noteOddRow(group);
+      }
+      otherRowsLike(group).forEach(this::judgeAfresh);
     }
     edition = EDITIONS.incrementAndGet();
+  }
+
+  private void noteOddRow(GroupKeyValues group) {
+    oddGroups.compute(
+        composed(group),
+        (any, known) -> {
+          List<GroupKeyValues> now =
+              Stream.concat(Stream.of(group), known == null ? Stream.empty() : known.stream())
+                  .filter(rows::containsKey)
+                  .sorted()
+                  .toList();
+          return now.isEmpty() ? null : now;
+        });
+  }
+
+  private static GroupKeyValues composed(GroupKeyValues group) {
+    return new GroupKeyValues(UnicodeSpellings.composed(group.toArray()));
+  }
+
+  /** Those of the group's other spellings. The ones that a join would try come first. */
+  private Stream<Allotment> otherRowsLike(GroupKeyValues group) {
+    List<GroupKeyValues> odd =
+        oddGroups.isEmpty() ? List.of() : oddGroups.getOrDefault(composed(group), List.of());
+    return Stream.concat(RespeltGroups.normalFormsOf(group).stream(), odd.stream())
+        .filter(other -> !other.equals(group))
+        .flatMap(other -> find(other).stream());
+  }
+
+  /** The group whose row has a group's spend. That is its own, if it has a row. */
+  Optional<GroupKeyValues> ownerOf(GroupKeyValues group) {
+    return find(group).or(() -> otherRowsLike(group).findFirst()).map(Allotment::group);
   }
 
   private void judgeAfresh(Allotment row) {

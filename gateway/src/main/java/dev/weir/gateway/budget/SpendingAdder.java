@@ -116,21 +116,6 @@ final class SpendingAdder {
 
   /** In the order of the rows. It throws {@link UnanswerableException} as totals do. */
   List<Spending> add(List<Allotment> rows, Function<Allotment, BudgetPeriod> periodOf) {
-    List<Spending> all = new ArrayList<>(addAsSpelt(rows, periodOf));
-    RespeltGroups others = RespeltGroups.of(rows, table);
-    List<Spending> theirs = addAsSpelt(others.rows(), periodOf);
-    for (int nth = 0; nth < theirs.size(); nth++) {
-      int at = others.places().get(nth);
-      // What a total allows for groups that were never seen, it allows once for all spellings.
-      if (theirs.get(nth).spent().estimate() > 0) {
-        all.set(at, all.get(at).plus(theirs.get(nth)));
-      }
-    }
-    return all;
-  }
-
-  private List<Spending> addAsSpelt(
-      List<Allotment> rows, Function<Allotment, BudgetPeriod> periodOf) {
     Spending[] all = new Spending[rows.size()];
     for (long grainMs : GRAINS_MS) {
       Map<BudgetPeriod, Cover> covers = new HashMap<>();
@@ -242,6 +227,30 @@ final class SpendingAdder {
   }
 
   private List<Spending> add(
+      Cover cover,
+      Span outer,
+      Span inner,
+      List<Allotment> rows,
+      Function<Allotment, BudgetPeriod> periodOf) {
+    List<Spending> all = addAsSpelt(cover, outer, inner, rows, periodOf);
+    Set<GroupKeyValues> lacking = outer.pieces.keysLackingEvents(by);
+    RespeltGroups others = RespeltGroups.of(rows, table, outer.pieces, by, lacking);
+    List<Spending> theirs =
+        others.rows().isEmpty()
+            ? List.of()
+            : addAsSpelt(cover, outer, inner, others.rows(), periodOf);
+    for (int nth = 0; nth < theirs.size(); nth++) {
+      int at = others.places().get(nth);
+      // What a total allows for groups that were never seen, it allows once for all spellings.
+      if (theirs.get(nth).spent().estimate() > 0
+          || lacking.contains(others.rows().get(nth).group())) {
+        all.set(at, all.get(at).plus(theirs.get(nth)));
+      }
+    }
+    return all;
+  }
+
+  private List<Spending> addAsSpelt(
       Cover cover,
       Span outer,
       Span inner,
@@ -369,7 +378,7 @@ final class SpendingAdder {
 
   double[] estimatesOf(RangeContributions span, List<Allotment> rows) {
     double[] all = estimatesAsSpelt(span, rows);
-    RespeltGroups others = RespeltGroups.of(rows, table);
+    RespeltGroups others = RespeltGroups.of(rows, table, span, by, Set.of());
     if (!others.rows().isEmpty()) {
       double[] theirs = estimatesAsSpelt(span, others.rows());
       IntStream.range(0, theirs.length)

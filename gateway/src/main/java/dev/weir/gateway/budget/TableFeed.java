@@ -73,14 +73,15 @@ public final class TableFeed implements Budgets.Feed {
   private void take(RowChange change) {
     ByteBuffer key = ByteBuffer.wrap(change.recordKey());
     byte[] row = change.cells();
+    var made = new ChangeTime(change.fromMs(), Math.max(change.fromMs(), change.foundMs()));
     if (row == null) {
-      rows.remove(key, change.fromMs());
+      rows.remove(key, made);
     } else if (!parser.isLost(row)) {
-      rows.put(key, parser.cellsOf(row), column -> parser.isBad(row, column), change.fromMs());
+      rows.put(key, parser.cellsOf(row), column -> parser.isBad(row, column), made);
     } else if (followed.keyColumns().stream().anyMatch(column -> parser.isBad(row, column))) {
       rows.doubtEveryRow(key);
     } else {
-      rows.put(key, parser.cellsOf(row), column -> true, change.fromMs());
+      rows.put(key, parser.cellsOf(row), column -> true, made);
     }
   }
 

@@ -26,6 +26,10 @@ public final class GroupKeyValues implements Comparable<GroupKeyValues> {
     return Collections.unmodifiableList(Arrays.asList(values));
   }
 
+  public String[] toArray() {
+    return values.clone();
+  }
+
   public int size() {
     return values.length;
   }

@@ -2,6 +2,7 @@ package dev.weir.gateway.table;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -30,6 +31,9 @@ public final class ColumnarTable {
 
   /** Null until it is first searched. */
   private volatile NameGuide guide;
+
+  /** One for each set of positions that has been asked about. */
+  private volatile List<OddSpellings> oddSpellings = List.of();
 
   ColumnarTable(List<Page> pages, int fields, FirstValues firstValues) {
     this.firstValues = firstValues;
@@ -98,6 +102,21 @@ public final class ColumnarTable {
   public String[] values(int row) {
     byte[] name = name(row);
     return SortableName.values(name, 0, name.length, fields);
+  }
+
+  /** The first call for some positions reads every name. */
+  public OddSpellings oddSpellingsAt(int[] positions) {
+    for (OddSpellings known : oddSpellings) {
+      if (known.isAt(positions)) {
+        return known;
+      }
+    }
+    var found = new OddSpellings(this, positions);
+    // A race only loses one, which is then made again.
+    List<OddSpellings> all = new ArrayList<>(oddSpellings);
+    all.add(found);
+    oddSpellings = List.copyOf(all);
+    return found;
   }
 
   public double get(int row, int column) {

@@ -32,6 +32,8 @@ final class Page {
   /** So that a word can be read at any place in a name. */
   private static final int PADDING = Long.BYTES;
 
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
   private static final VarHandle SHORTS = viewOf(short[].class);
   private static final VarHandle INTS = viewOf(int[].class);
   private static final VarHandle LONGS = viewOf(long[].class);
@@ -274,6 +276,23 @@ final class Page {
     byte[] name = new byte[nameStart(row + 1) - start];
     bytes.get(start, name);
     return name;
+  }
+
+  /** The first row from one on whose name may not be ASCII, or else the number of rows. */
+  int nextNotAscii(int row) {
+    int end = nameStart(rows);
+    int at = nameStart(row);
+    while (at < end && (bytes.getLong(at) & HIGH_BITS) == 0) {
+      at += Long.BYTES;
+    }
+    if (at >= end) {
+      return rows;
+    }
+    int found = row;
+    while (nameStart(found + 1) <= at) {
+      found++;
+    }
+    return found;
   }
 
   /** Eight bytes of a name as a number that sorts as they do, unsigned. Past its end they are 0. */

@@ -1,8 +1,11 @@
 package dev.weir.engine.table;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
+import dev.weir.engine.InputFindings.BudgetFault;
+import dev.weir.engine.InputFindings.UnjudgedBudget;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.budget.Alert;
 import dev.weir.gateway.budget.BudgetTable;
@@ -29,6 +32,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,11 +98,22 @@ class BudgetRestartTest {
       return rows;
     }
 
-    List<Double> alertedLimits() {
+    List<Alert> alerts() {
       tick();
       List<Alert> found = new ArrayList<>();
       new BudgetWatch(budgets, found::add).step(site.nowMs, 0);
-      return found.stream().map(Alert::limit).toList();
+      return found;
+    }
+
+    List<Double> alertedLimits() {
+      return alerts().stream().map(Alert::limit).toList();
+    }
+
+    List<BudgetFault> faults() {
+      tick();
+      var watch = new BudgetWatch(budgets, alert -> {});
+      watch.step(site.nowMs, 0);
+      return watch.findings().stream().map(UnjudgedBudget::fault).toList();
     }
   }
 
@@ -295,6 +310,92 @@ class BudgetRestartTest {
     publishPastMidnight();
 
     assertThat(new Gateway().alertedLimits()).containsExactly(400.0);
+  }
+
+  /** The change is stamped 10 s before midnight, and is found after it. */
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE_TIME, 10000, 100, 100 maybe",
+    "CREATE_TIME, 400, 10000, 400 maybe",
+    "CREATE_TIME, 400, 300, 300 maybe;400 maybe",
+    "LOG_APPEND_TIME, 10000, 100, 100 surely",
+    "LOG_APPEND_TIME, 400, 10000, ''"
+  })
+  void aLimitThatOnlyAProducersStampPutsBeforeMidnightIsNotSureToBeThatDays(
+      TimestampType stamps, int before, int after, String wanted) {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    site.topic.stamps = stamps;
+    write("c0", "c0", before);
+    site.run(5000);
+    site.stop(45_000);
+    write("c0", "c0", after);
+    site.stop(20_000);
+    site.run(5000);
+    publishPastMidnight();
+
+    assertThat(
+            new Gateway()
+                .alerts().stream()
+                    .map(its -> (int) its.limit() + (its.isSure() ? " surely" : " maybe"))
+                    .collect(joining(";")))
+        .isEqualTo(wanted);
+  }
+
+  @Test
+  void norIsItOnceTheHistoryHasStatedItsRowsAgain() {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    site.topic.stamps = TimestampType.CREATE_TIME;
+    site.run(5000);
+    site.stop(45_000);
+    write("c0", "c0", 100);
+    site.stop(86_400_000);
+    site.run(10_000);
+    publishPastMidnight();
+
+    assertThat(site.history.chapter().offset()).isPositive();
+    assertThat(new Gateway().alerts()).noneMatch(Alert::isSure);
+  }
+
+  @Test
+  void aGatewayThatLostItsHistorySaysThatExpiredRowsMayBeLacking() {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    write("c0", "c0", 100);
+    site.run(5000);
+    write("c1", "c1", 900);
+    site.loseHistory();
+    site.run(5000);
+    assertThat(new Gateway().faults()).isEmpty();
+
+    site.topic.trim(site.nowMs - 6000);
+    site.loseHistory();
+    site.run(5000);
+
+    assertThat(new Gateway().tick()).isEqualTo(Map.of("c1", true));
+    assertThat(new Gateway().faults()).containsExactly(BudgetFault.LACKING_ROWS);
+  }
+
+  @Test
+  void norIsARowSafeWhoseCutMayHaveExpiredInAnotherPartition() {
+    begin(StepComposer.Sizes.USUAL, TABLE);
+    site.topic.addPartition();
+    write("a", "c0", 900);
+    site.run(5000);
+    write("b", "c0", 100);
+    site.run(5000);
+    site.topic.trim(Math.floorMod(site.topic.hash.applyAsInt("b"), 2), Long.MAX_VALUE);
+    site.loseHistory();
+    site.run(5000);
+    var gateway = new Gateway();
+    gateway.tick();
+    site.run(10_000);
+    assertThat(gateway.tick()).isEqualTo(Map.of("c0", false));
+    assertThat(gateway.faults()).contains(BudgetFault.LACKING_ROWS);
+
+    write("a", "c0", 800);
+    site.topic.write("weir-lost-rows", null, site.nowMs);
+    site.run(5000);
+    assertThat(gateway.tick()).isEqualTo(Map.of("c0", true));
+    assertThat(gateway.faults()).isEmpty();
   }
 
   @Test

@@ -13,14 +13,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -131,6 +135,22 @@ class LockedDownKafkaIT {
 
       awaitAlert(site, admin);
       await().atMost(Site.PATIENCE).until(() -> node.output().contains(".table-budget-"));
+
+      node.stop(Site.PATIENCE);
+      var campaigns = new ConfigResource(ConfigResource.Type.TOPIC, "campaigns");
+      var expiry =
+          new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SET);
+      admin.incrementalAlterConfigs(Map.of(campaigns, List.of(expiry))).all().get();
+      var expired = Map.of(new TopicPartition("campaigns", 0), RecordsToDelete.beforeOffset(2));
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> admin.deleteRecords(expired).all().get());
+      site.startNode();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> site.status().lines().toString().contains("may lack rows"));
     }
   }
 

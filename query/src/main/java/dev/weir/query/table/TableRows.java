@@ -161,6 +161,8 @@ public final class TableRows {
             ? change.fromMs()
             : Math.max(change.fromMs(), current == NONE ? toMs[latest] : fromMs[latest]);
     lastChangeMs = Math.max(lastChangeMs, sinceMs);
+    // A row that is stated again has only one time, which must be sure.
+    sinceMs = Math.max(sinceMs, change.foundMs());
     int joinKey = after == null ? NONE : number(joinKeyOf(after));
     if (current != NONE
         && after != null

@@ -39,6 +39,9 @@ public record TableStep(
    */
   private static final byte[] ROWS_ARE_READ = {0, 'w', 'e', 'i', 'r', 6};
 
+  /** The time of this key's deletion is the {@code foundMs} of the step's later changes. */
+  private static final byte[] FOUND_AT = {0, 'w', 'e', 'i', 'r', ' ', 'f', 'o', 'u', 'n', 'd'};
+
   /**
    * A place from which the history can be read.
    *
@@ -87,7 +90,15 @@ public record TableStep(
     out.number(chapter.offset).word(chapter.fromMs).flag(begins).word(completesFromMs);
     out.word(settledMs).text(source.topicId).list(source.offsets, (next, to) -> to.number(next));
     out.number(source.freshMs).flag(source.sweeps).flag(source.isAbsent);
-    List<RowChange> all = new ArrayList<>(changes);
+    List<RowChange> all = new ArrayList<>();
+    long foundMs = 0;
+    for (RowChange change : changes) {
+      if (change.foundMs() != foundMs) {
+        foundMs = change.foundMs();
+        all.add(new RowChange(FOUND_AT, null, foundMs));
+      }
+      all.add(change);
+    }
     if (!source.rereads) {
       all.add(new RowChange(ROWS_ARE_READ, null, 0));
     }
@@ -100,6 +111,10 @@ public record TableStep(
       out.bytes(change.cells());
     }
     out.number(change.fromMs());
+  }
+
+  private static RowChange readChange(WireReader in) {
+    return new RowChange(in.bytes(), in.flag() ? in.bytes() : null, in.number());
   }
 
   public static Optional<TableStep> parse(byte[] bytes) {
@@ -117,11 +132,15 @@ public record TableStep(
     long freshMs = in.number();
     boolean sweeps = in.flag();
     boolean isAbsent = in.flag();
-    List<RowChange> changes =
-        new ArrayList<>(
-            in.list(
-                from ->
-                    new RowChange(from.bytes(), from.flag() ? from.bytes() : null, from.number())));
+    List<RowChange> changes = new ArrayList<>();
+    long foundMs = 0;
+    for (RowChange change : in.list(TableStep::readChange)) {
+      if (Arrays.equals(change.recordKey(), FOUND_AT)) {
+        foundMs = change.fromMs();
+      } else {
+        changes.add(new RowChange(change.recordKey(), change.cells(), change.fromMs(), foundMs));
+      }
+    }
     boolean rereads = !changes.removeIf(each -> Arrays.equals(each.recordKey(), ROWS_ARE_READ));
     var source = new SourceReach(topicId, offsets, freshMs, sweeps, isAbsent, rereads);
     return new TableStep(after, chapter, begins, completesFromMs, settledMs, source, changes);

@@ -33,6 +33,24 @@ public final class UnicodeSpellings {
         .toList();
   }
 
+  /** Some texts or nulls in the one form that all their spellings share. */
+  public static String[] composed(String[] key) {
+    return Stream.of(key)
+        .map(text -> text == null ? null : Normalizer.normalize(text, Normalizer.Form.NFC))
+        .toArray(String[]::new);
+  }
+
+  /** Whether some texts or nulls are neither all composed nor all decomposed. */
+  public static boolean isOdd(String[] key) {
+    return mayHaveOthers(key)
+        && !areAllIn(Normalizer.Form.NFC, key)
+        && !areAllIn(Normalizer.Form.NFD, key);
+  }
+
+  private static boolean areAllIn(Normalizer.Form form, String[] key) {
+    return Stream.of(key).allMatch(text -> text == null || Normalizer.isNormalized(text, form));
+  }
+
   /** Whether some UTF-8 has only one spelling for certain. */
   public static boolean isAscii(byte[] buffer, int start, int length) {
     int all = 0;
