@@ -158,7 +158,7 @@ class SilentSourceIT {
     }
   }
 
-  /** No cut dates the last event, unless the hour ends meanwhile. */
+  /** The events stop early in a window, so on all but a slow machine no cut dates the last. */
   @Test
   void aNewGatewayAndTheStatusKnowOfASilenceThatBeganInALongWindow() throws Exception {
     String job =
@@ -170,7 +170,7 @@ class SilentSourceIT {
         fields: {c: {type: text}}
         queries:
           world:
-            sql: SELECT COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '1' HOUR)
+            sql: SELECT COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '40' SECOND)
         """;
     AtomicBoolean hasEvents = new AtomicBoolean(true);
     var sender = Executors.newSingleThreadScheduledExecutor();
