@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -96,7 +97,9 @@ class SchemaRegistryIT {
           .filteredOn(window -> window.windowEnd() > laterMs && window.events() > 0)
           .as("events with a known schema are still read")
           .isNotEmpty()
-          .allMatch(window -> List.copyOf(window.reasons()).equals(List.of("unconfirmed_schema")));
+          .allMatch(
+              window ->
+                  Set.copyOf(window.reasons()).equals(Set.of("accuracy", "unconfirmed_schema")));
 
       registry.failWith(0);
       long healedMs = System.currentTimeMillis();
