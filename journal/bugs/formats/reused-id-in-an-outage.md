@@ -14,8 +14,6 @@ itself, and is refused unless the registry agrees.
 **Cost.** The time of a registry's outage has no bill until that ends, or the job names another registry. Each partial writes a small record meanwhile. If an id was reused, all
 its events of the outage become invalid, since nothing says when that happened.
 
-**What is left.** The result itself is final, and goes by the copy. The review proposed to flag it. But a flag alone leaves `low == high` wrong, and an honest bound would call all
-of the window's input missing. Since an outage with a reused id looks the same as any other, every result of every outage would then be useless, where they are promised to go on
-(`SchemaRegistryIT.aNewSchemaDuringAnOutage…`). So no design keeps both promises.
+**The result itself** is final, and goes by the copy. It is [flagged, and has no bounds](silent-registry-unflagged.md).
 
-**Tests.** `SchemaMissesIT.aWindowIsCorrected…`, `LateSchemaWatcherTest.aWindowThatWasReadByACopy…` and `SchemaCacheTest.onlyAnAnswerThatAgrees…`. The last class has the expected failure.
+**Tests.** `SchemaMissesIT.aWindowIsCorrected…`, `LateSchemaWatcherTest.aWindowThatWasReadByACopy…` and `SchemaCacheTest.onlyAnAnswerThatAgrees…`.

@@ -8,12 +8,25 @@ Found by an audit of the limits, and first listed as one.
 
 | Option | Why not |
 |---|---|
-| Drop the bounds too | Every outage of the registry would hold every budget, against a fault that also takes a restore. Bills, which must be right, already wait |
 | Flag each partial that was not confirmed before it was sent | It waits for only 50 to 200 ms, so a slow but healthy registry would flag most windows |
 | Let gateways follow the notes of unconfirmed windows | Consumers of the results topic would see nothing |
 
-**Cost.** Every window of an outage is recounted. All of a job's queries are flagged, even those of a source with no registry.
+**Cost.** Every window of an outage is recounted.
 
-**Left.** Nodes ask every 5 s and after each partial, so the first seconds of an outage can be unflagged. Those windows are still noted, and corrected. A recount that stops waiting after three days has no flag.
+## A flagged row still had `low == high`
+
+The first fix kept the bounds, in the belief that dropping them would hold every budget in every outage. That was a wrong guess: a total whose window has no upper bound still has a `pace`.
+A reused id can change any value, group or time, so no narrower bound is honest, and the flagged rows broke the rule that `low == high` is never wrong.
+
+**Fix.** Such a result is published as a misread one is, with its estimates and no bounds (`ResultParts`). Only queries that read a source with a registry are flagged.
+
+**Cost.** Through an outage, and until its recounts, those queries' totals have no upper bound, and no `surely` rests on its spend. A `pace` adds a group's busiest window for each such window, so it counts the outage's spend at least twice.
+Such rows are made one at a time, as beside an uncertain cut, which is slow with very many groups. That was not timed.
+
+**Tests.** `MisreadResultsTest.norDoesOneWhoseSchemaIsUnconfirmed`, `SchemaMissesIT.suchAResultHasNoBounds…` and `BudgetTotalsTest.aWindowWhoseSchemaIsUnconfirmed…`.
+
+## What is left
+
+Nodes ask every 5 s and after each partial, so the first seconds of an outage can be unflagged. Those windows are still noted, and corrected. A recount that stops waiting after three days has no flag.
 
 **Tests.** `SchemaCacheTest.itsResultsAreThenFlagged…` and `SchemaMissesIT.aResultIsFlaggedWhile…`

@@ -20,6 +20,7 @@ import dev.weir.gateway.budget.Budgets;
 import dev.weir.gateway.budget.HoldReason;
 import dev.weir.gateway.budget.Standing;
 import dev.weir.gateway.row.GroupFilter;
+import dev.weir.gateway.row.ServedBound;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -162,6 +163,26 @@ class BudgetTotalsTest {
         assertThat(event.get("more").asBoolean()).isEqualTo(nth < 25);
       }
     }
+  }
+
+  @Test
+  void aWindowWhoseSchemaIsUnconfirmedHasNoUpperBoundButIsPacedOn() {
+    job.put("c1", 5000);
+    job.spend(0, 1, "c1", 100);
+    job.served.add(
+        job.log
+            .window(1, 0)
+            .row("c1", "east", bound(150, 0, null), 1, 0, "accuracy", "unconfirmed_schema")
+            .unlisted(null)
+            .with("reasons", List.of("accuracy", "unconfirmed_schema"))
+            .commit());
+
+    Standing row = firstOf(daily());
+
+    assertThat(row.spending().spent())
+        .isEqualTo(new ServedBound(250, 100, Double.POSITIVE_INFINITY));
+    assertThat(row.spending().pace()).isEqualTo(400);
+    assertThat(row.isSafe()).isTrue();
   }
 
   @Test

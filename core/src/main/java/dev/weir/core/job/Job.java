@@ -528,6 +528,13 @@ public record Job(
     return WindowArithmetic.floor(timeMs, windowLengthMs);
   }
 
+  /** Whether any of a set of {@link Sources} has its schemas in a registry. */
+  public boolean hasRegistryAmong(long set) {
+    List<Encoding> all = encodings();
+    return IntStream.range(0, all.size())
+        .anyMatch(source -> Sources.has(set, source) && all.get(source).registry().isPresent());
+  }
+
   /** By source. */
   public List<Encoding> encodings() {
     return sources.areSeveral()

@@ -121,7 +121,7 @@ public final class ResultBuilder {
           || (sampled && priorEvidence.sawInvalid(compiled.validity().ruleOf(output.query())))) {
         reasons.add(Reason.INVALID_INPUT);
       }
-      if (isUnconfirmed) {
+      if (isUnconfirmed && compiled.job().hasRegistryAmong(output.fedBy())) {
         reasons.add(Reason.UNCONFIRMED_SCHEMA);
       }
       if (sums.table().overflow().events() > 0) {

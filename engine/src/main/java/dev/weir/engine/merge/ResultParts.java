@@ -7,6 +7,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.LateCounter;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RecordLimits;
@@ -103,8 +104,12 @@ public final class ResultParts {
     boolean isMisread = job.staysMisread(ofJob);
     // So may one that drops copies, if it lacks the ids of some earlier input.
     boolean lacksIds = query.unique().isPresent() && this.result.eventsMissing().isEmpty();
-    edges = isMisread || lacksIds ? WindowEdges.UNKNOWN : this.result.edges();
-    Result.Reason cause = lacksIds ? Result.Reason.MISSING_INPUT : Result.Reason.UNCERTAIN_CUT;
+    // And one whose schema's id a silent registry may have given to another schema.
+    boolean isUnconfirmed = isUnconfirmed(result, query);
+    edges = isMisread || lacksIds || isUnconfirmed ? WindowEdges.UNKNOWN : this.result.edges();
+    Result.Reason ofEdges =
+        isUnconfirmed ? Result.Reason.UNCONFIRMED_SCHEMA : Result.Reason.UNCERTAIN_CUT;
+    Result.Reason cause = lacksIds ? Result.Reason.MISSING_INPUT : ofEdges;
     doubted =
         new UncertainCutAnswer(
             job, ofJob, limits, edges, isMisread ? Result.Reason.MISREAD : cause);
@@ -120,6 +125,13 @@ public final class ResultParts {
             late,
             job.groupFields(query),
             measures);
+  }
+
+  private static boolean isUnconfirmed(Result result, Query query) {
+    return !LateCounter.isName(query.name())
+        && result.answers().stream()
+            .filter(answer -> answer.query().name().equals(query.name()))
+            .anyMatch(answer -> answer.reasons().contains(Result.Reason.UNCONFIRMED_SCHEMA));
   }
 
   /**

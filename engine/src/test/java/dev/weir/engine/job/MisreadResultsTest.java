@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -81,16 +82,34 @@ class MisreadResultsTest {
     assertThat(block.fits(job, job.queries().get(0))).isEqualTo(fits);
   }
 
+  @Test
+  void norDoesOneWhoseSchemaIsUnconfirmed() {
+    Job job = JobFile.parse(FILE.formatted("", "* 1"));
+
+    List<byte[]> records = partOf(job, Set.of(Result.Reason.UNCONFIRMED_SCHEMA)).json();
+
+    assertThat(records)
+        .map(record -> new String(record, UTF_8))
+        .satisfiesExactly(
+            row -> assertThat(row).contains("\"estimate\":2,\"low\":0,\"high\":null"),
+            window -> assertThat(window).contains("\"n\":{\"low\":0,\"high\":null}"))
+        .allMatch(text -> text.contains("unconfirmed_schema") && !text.contains("uncertain_cut"));
+  }
+
   private static ResultPart partOf(Job job) {
+    return partOf(job, Set.of());
+  }
+
+  private static ResultPart partOf(Job job, Set<Result.Reason> reasons) {
     var row =
         new Result.Row(
-            List.of("a"), List.of(Bound.exact(2), Bound.exact(2)), Result.Basis.EXACT, Set.of());
+            List.of("a"), List.of(Bound.exact(2), Bound.exact(2)), Result.Basis.EXACT, reasons);
     var answer =
         new Result.Answer(
             job.queries().get(0).stated(),
             List.of(row),
             Map.of("n", new Result.Unlisted(0, 0)),
-            Set.of());
+            reasons);
     var result = new Result(0, 0, 2, 2, 0, OptionalLong.of(0), 0, 0, List.of(answer));
 
     return ResultParts.of(job, 1, result, List.of(false)).get(0);

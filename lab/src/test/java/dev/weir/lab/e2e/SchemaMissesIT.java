@@ -257,6 +257,50 @@ class SchemaMissesIT {
                                 && record.reasons().isEmpty()));
   }
 
+  @Test
+  void suchAResultHasNoBoundsUntilThenEvenIfItIsComposed() throws Exception {
+    registry.register(1, "AVRO", SCHEMA.formatted("price", "items"));
+    String sliding =
+        "SELECT SUM(price) AS total FROM %s GROUP BY HOP(INTERVAL '2' SECOND, INTERVAL '4' SECOND)"
+            .formatted(site.input());
+    String more =
+        site.jobText()
+            .replace("queries:", "queries:\n  sliding: {sql: \"%s\"}".formatted(sliding));
+    Site.succeed(site.start("apply", "--job", site.write("more.yaml", more)));
+    long firstMs =
+        JobHistory.read(site.kafka(), site.topics()).orElseThrow().latest().firstWindowMs();
+    site.awaitWindowsPast(firstMs + 2 * Site.WINDOW_MS);
+    send(IntStream.of(1));
+    awaitKey(site.topics().schemas(), "1@.*");
+    registry.failWith(503);
+
+    var flagged =
+        await()
+            .atMost(Site.PATIENCE)
+            .until(
+                () -> {
+                  send(IntStream.of(1));
+                  return site.results(site.topics().results()).stream()
+                      .filter(its -> its.isRow() && its.reasons().contains("unconfirmed_schema"))
+                      .toList();
+                },
+                rows -> rows.stream().map(its -> its.json().get("query")).distinct().count() == 2);
+    assertThat(flagged).allMatch(row -> row.text().contains("\"low\":0,\"high\":null"));
+
+    registry.failWith(0);
+
+    for (var row : flagged) {
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  site.results(site.topics().recounts()).stream()
+                      .filter(its -> its.json().path("query").equals(row.json().get("query")))
+                      .filter(its -> its.windowStart() == row.windowStart())
+                      .anyMatch(its -> its.reasons().isEmpty()));
+    }
+  }
+
   /** An event of each id, whose numbers are 1 and 7. */
   private void send(IntStream ids) {
     try (var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
