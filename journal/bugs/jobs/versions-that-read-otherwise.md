@@ -42,3 +42,17 @@ is charged to them, since a count does not say why an event was invalid. Counts 
 | `weir apply` could not drop a join whose table could not be read | It now always tries the running job too, for the comparison | If that trial fails, it says so and compares nothing |
 
 The tests are in `ReadingChangeTest`, and `FollowedTableIT.aRegistryThatIsDown…`.
+
+## Found by a reading of this fix
+
+| Case | Cause | Fix |
+|---|---|---|
+| Late events with the old registry's ids, or in a bill with the new one's | A new address counted as alike, though an id means a schema only at one address | It reads differently. So an ordinary move of the registry now needs `weir accept --late-input` |
+| A Protobuf number that is reused under another name and type | Fields were paired only by name | They are paired by number too. A mere renaming stays alike |
+| A late event that a new `round: never`, a shorter list of `values` or a field that is no longer optional makes invalid | Only `min` and `max` made a counter stricter | All of those do |
+| A bill missed a late record that only a later `max_items` allows | A limit was no part of the form | It searches again with each higher limit (`LaterForms`). Late records that both limits allow count twice |
+| A bill missed late events in a new form if the query was renamed or removed too | No version could search for them | It is refused until `weir accept --late-input`, as its total has no upper bound |
+
+**What is left.** If the version that raised `max_items` lacks the query, a bill's search of the input that no node has counted still misses such a long record.
+
+The tests are in `ReadingChangeTest`, `LateEventAccountTest.soMayOneWhoseDecimal…` and `LateEventsAfterChangesIT`.

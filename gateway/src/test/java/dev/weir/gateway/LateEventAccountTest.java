@@ -334,11 +334,16 @@ class LateEventAccountTest {
   }
 
   private void publishAcross(String before, String after, UnaryOperator<Log.Draft> twelfth) {
-    log.changeWithCounters(store, 1, reading(before));
+    publishAcross(reading(before), reading(after), twelfth);
+  }
+
+  private void publishAcross(
+      UnaryOperator<String> before, UnaryOperator<String> after, UnaryOperator<Log.Draft> twelfth) {
+    log.changeWithCounters(store, 1, before);
     for (int nth = 1; nth < 10; nth++) {
       served.add(count(nth).commit(), window(nth).commit());
     }
-    log.changeWithCounters(store, 10, reading(after));
+    log.changeWithCounters(store, 10, after);
     for (int nth = 10; nth < 15; nth++) {
       for (LateCounter counter : store.versions().job(3).orElseThrow().lateCounters()) {
         Log.Draft count = count(nth).with("query", counter.query().name());
@@ -370,6 +375,23 @@ class LateEventAccountTest {
     publishAcross(lines + 10, lines + most, count -> count.with("events_invalid", invalid));
 
     assertThat(highs().get(0)).isEqualTo(high);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', true", "', round: never', false"})
+  void soMayOneWhoseDecimalIsNoLongerRounded(String rounding, boolean staysExact) throws Exception {
+    UnaryOperator<String> selecting =
+        file ->
+            Log.inEventTime(file)
+                .replace("fields:", "fields:\n  bid: {type: decimal, scale: 2, min: 0, max: 9}")
+                .replaceFirst("FROM impressions", "FROM impressions WHERE bid > 1");
+
+    publishAcross(
+        selecting,
+        file -> selecting.apply(file).replace("max: 9}", "max: 9" + rounding + "}"),
+        count -> count.with("events_invalid", 900));
+
+    assertThat(highs().get(0).equals("1000")).isEqualTo(staysExact);
   }
 
   @Test

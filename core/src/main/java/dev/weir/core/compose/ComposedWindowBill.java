@@ -1,6 +1,5 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
@@ -14,7 +13,6 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +45,7 @@ public final class ComposedWindowBill {
    * @param opensEventTime whether windows in event time open with it
    * @param closesEventTime whether windows in event time close with it, so that their late events
    *     may lie anywhere after it
-   * @param laterReadings how later versions with other encodings would find such late events
+   * @param laterReadings how later versions would find such late events
    */
   public record Part(
       long fromMs,
@@ -59,7 +57,10 @@ public final class ComposedWindowBill {
       boolean opensEventTime,
       boolean closesEventTime,
       ExactTotals.Classifier classifier,
-      List<Reading> laterReadings) {}
+      List<LaterVersion> laterReadings) {}
+
+  /** A version of the job. It has no reading if it lacks the query, or has it by another clock. */
+  public record LaterVersion(long firstMs, Job job, Optional<Reading> reading) {}
 
   /** How one version of the job tells which of the bill's windows an event is of. */
   public record Reading(Job job, Query query, ExactTotals.Classifier classifier) {}
@@ -280,21 +281,26 @@ public final class ComposedWindowBill {
         inEventTime && holdsTheOpening,
         closes,
         windows.classifier(reading, undecided),
-        closes ? laterReadings(windows, reading, toMs) : List.of());
+        closes ? laterReadings(windows, toMs) : List.of());
   }
 
-  /** A late event may be written as any later version expects. It gives one for each encoding. */
-  private List<Reading> laterReadings(BilledWindows windows, QueryVersion own, long sinceMs) {
-    Set<List<Encoding>> met = new HashSet<>(Set.of(own.job().encodings()));
-    List<Reading> readings = new ArrayList<>();
+  /** A late event may be written as any later version expects. */
+  private List<LaterVersion> laterReadings(BilledWindows windows, long sinceMs) {
+    List<LaterVersion> all = new ArrayList<>();
     for (JobVersions.Version version : versions.between(sinceMs, Long.MAX_VALUE)) {
-      QueryVersion later = QueryVersion.in(version.compiled().job(), name).orElse(null);
-      if (later != null && later.query().isInEventTime() && met.add(later.job().encodings())) {
-        readings.add(
-            new Reading(later.job(), later.query().stated(), windows.classifier(later, Set.of())));
-      }
+      Job job = version.compiled().job();
+      Optional<Reading> reading =
+          QueryVersion.in(job, name)
+              .filter(later -> later.query().isInEventTime())
+              .map(
+                  later ->
+                      new Reading(
+                          later.job(),
+                          later.query().stated(),
+                          windows.classifier(later, Set.of())));
+      all.add(new LaterVersion(version.firstMs(), job, reading));
     }
-    return readings;
+    return all;
   }
 
   /** Builds the rows from the totals of all the {@link #parts}. */

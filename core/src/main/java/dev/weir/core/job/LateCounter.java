@@ -34,7 +34,10 @@ public record LateCounter(Query query, long latenessMs, boolean namesGroups, Set
                 field ->
                     earlier.members().stream()
                         .filter(was -> was.name().equals(field.name()))
-                        .anyMatch(was -> field.min() > was.min() || field.max() < was.max()));
+                        .anyMatch(
+                            was ->
+                                !LateCounterPlan.allowsAllOf(field, was)
+                                    || (was.reading().rounds() && !field.reading().rounds())));
   }
 
   /** Whether a query has totals that late events can make short. */

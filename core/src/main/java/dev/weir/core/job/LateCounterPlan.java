@@ -297,7 +297,7 @@ public final class LateCounterPlan {
     return formula.needsOnlyItsInputs() || formula instanceof SourceChoice;
   }
 
-  private static boolean allowsAllOf(Field field, Field other) {
+  static boolean allowsAllOf(Field field, Field other) {
     return field.min() <= other.min()
         && field.max() >= other.max()
         && (field.optional() || !other.optional())

@@ -38,7 +38,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.decode.Decoders;
-import dev.weir.query.decode.ReadingChange;
 import dev.weir.query.json.VectorTrainer;
 import java.time.Duration;
 import java.time.Instant;
@@ -124,7 +123,7 @@ public final class TimeRangeRecount {
   private long patienceMs;
   private boolean opensEventTime;
   private boolean closesEventTime;
-  private List<ComposedWindowBill.Reading> laterReadings = List.of();
+  private List<ComposedWindowBill.LaterVersion> laterReadings = List.of();
 
   /** By partition, the first offset that was read. */
   private final Map<Integer, Long> readFrom = new ConcurrentHashMap<>();
@@ -248,17 +247,19 @@ public final class TimeRangeRecount {
     Map<Integer, Long> wanted = new HashMap<>(starts);
     wanted.keySet().removeIf(p -> !Sources.has(sources(), job.sourceOf(p)));
     search(admin, toMs).addAfter(totals, wanted, MOST_THREADS);
-    for (ComposedWindowBill.Reading later : laterReadings) {
-      if (ReadingChange.changesForm(readingJob, query, later.job())) {
-        Job its = history.jobOf(later.job());
-        Supplier<ExactTotals> empty =
-            () ->
-                new ExactTotals(
-                    new CompiledJob(its), later.query(), Decoders.of(its), later.classifier());
-        new LateEventSearch(kafka, admin, history.partitions(), toMs, empty)
-            .addAfter(totals, wanted, MOST_THREADS);
-      }
+    var forms =
+        new LaterForms(
+            new ComposedWindowBill.Reading(readingJob, query, classifier), laterReadings);
+    for (ComposedWindowBill.Reading later : forms.toSearch()) {
+      Job its = history.jobOf(later.job());
+      Supplier<ExactTotals> empty =
+          () ->
+              new ExactTotals(
+                  new CompiledJob(its), later.query(), Decoders.of(its), later.classifier());
+      new LateEventSearch(kafka, admin, history.partitions(), toMs, empty)
+          .addAfter(totals, wanted, MOST_THREADS);
     }
+    forms.unsearchable(history.unverified()).ifPresent(totals::note);
     search(admin, toMs).noteDeletedAfter(totals, wanted);
     LaterInputGaps.since(kafka, admin, history, sources(), sinceMs).forEach(totals::note);
   }

@@ -110,13 +110,46 @@ class LateEventsAfterChangesIT {
             .replace(
                 "fields: {made: {type: timestamp}}",
                 "each: sales[]\n    max_items: 9\n    fields: {made: {type: timestamp, path: 'sales[].made'}}");
-    Site.succeed(site.start("apply", "--job", site.write("listed.yaml", listed)));
-    site.awaitWindowsPast(
-        JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+    apply(listed);
 
     send("{\"sales\":[{\"made\":%d},{\"made\":%<d}]}".formatted(windowMs));
 
     assertThat(bill()).contains("There is no bill", "2 events are left out");
+  }
+
+  @Test
+  void orInARecordThatOnlyALaterLimitOnItemsAllows() throws Exception {
+    String made = "fields: {made: {type: timestamp}}";
+    apply(site.jobText().replace(made, "each: line\n    max_items: 2\n    " + made));
+    long firstMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
+    windowMs = (firstMs / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+    site.awaitWindowsPast(windowMs + 2 * Site.WINDOW_MS);
+    apply(site.jobText().replace(made, "each: line\n    max_items: 9\n    " + made));
+    node.stop(Site.PATIENCE);
+
+    send("{\"made\":%d}\n".formatted(windowMs).repeat(5));
+
+    assertThat(bill()).contains("There is no bill", "5 events are left out");
+  }
+
+  @Test
+  void aBillIsRefusedIfALaterFormHasNoSuchQueryUntilThatIsAccepted() throws Exception {
+    apply(
+        site.jobText()
+            .replace("sales:", "orders:")
+            .replace(
+                "fields: {made: {type: timestamp}}",
+                "each: sales[]\n    max_items: 9\n    fields: {made: {type: timestamp, path: 'sales[].made'}}"));
+
+    assertThat(bill()).contains("There is no bill", "in another form", "--late-input");
+    site.run("accept", "--late-input");
+    assertThat(bill()).doesNotContain("There is no bill");
+  }
+
+  private void apply(String text) throws Exception {
+    Site.succeed(site.start("apply", "--job", site.write("changed.yaml", text)));
+    site.awaitWindowsPast(
+        JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
   }
 
   private void sendALateEvent() throws Exception {

@@ -7,16 +7,18 @@ import dev.weir.core.job.Encoding;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Compares the schemas that two versions of a job give one source. */
 public final class SchemaComparison {
   private SchemaComparison() {}
 
   /**
-   * Whether each member that both schemas name has the same value, in any record that was written
-   * with the first. Both are of one format. A record that names its schema is read with that.
+   * Whether each member that both schemas name or number has the same value, in any record that was
+   * written with the first. Both are of one format. A record that names its schema is read with
+   * that.
    */
   public static boolean readsAlike(Encoding written, Encoding read) {
     if (written.schema().equals(read.schema()) && written.message().equals(read.message())) {
@@ -41,8 +43,11 @@ public final class SchemaComparison {
         || written.getFields().stream()
             .allMatch(
                 field ->
-                    Optional.ofNullable(read.findFieldByName(field.getName())).stream()
-                        .allMatch(namesake -> agree(field, namesake, met)));
+                    Stream.of(
+                            read.findFieldByName(field.getName()),
+                            read.findFieldByNumber(field.getNumber()))
+                        .filter(Objects::nonNull)
+                        .allMatch(heir -> agree(field, heir, met)));
   }
 
   private static boolean agree(

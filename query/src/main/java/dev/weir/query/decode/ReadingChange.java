@@ -30,7 +30,9 @@ public enum ReadingChange {
         .filter(source -> Sources.has(sources, source))
         .mapToObj(
             source ->
-                source < read.sources().count() && !misreadsKeys(written, read, source)
+                source < read.sources().count()
+                        && !misreadsKeys(written, read, source)
+                        && !hasOtherIds(written, read, source)
                     ? of(written.encodings().get(source), read.encodings().get(source))
                     : DIFFERENT)
         .max(Comparator.naturalOrder())
@@ -48,6 +50,25 @@ public enum ReadingChange {
             .anyMatch(
                 source ->
                     !splitAlike(written.encodings().get(source), read.encodings().get(source)));
+  }
+
+  /** Whether the reading version takes records that have too many items for the other. */
+  public static boolean takesMoreItems(Job written, Query query, Job read) {
+    return IntStream.range(0, Math.min(written.sources().count(), read.sources().count()))
+        .filter(source -> Sources.has(written.sourcesOf(query), source))
+        .anyMatch(
+            source ->
+                mostItems(read.encodings().get(source))
+                    > mostItems(written.encodings().get(source)));
+  }
+
+  /** An id means a schema only at one address. A job is given another to forget the old ids. */
+  private static boolean hasOtherIds(Job written, Job read, int source) {
+    return !written
+        .encodings()
+        .get(source)
+        .registry()
+        .equals(read.encodings().get(source).registry());
   }
 
   /**

@@ -54,7 +54,10 @@ class ReadingChangeTest {
           avro     | v,w          | avro     | v, w                      | ALIKE
           avro     | v,w          | avro     | w,v                       | DIFFERENT
           avro     | v            | registry | 1                         | DIFFERENT
-          registry | 1            | registry | 2                         | ALIKE
+          registry | 1            | registry | 1                         | ALIKE
+          registry | 1            | registry | 2                         | DIFFERENT
+          proto    | int64 v = 1; int64 a = 2; | proto | int64 v = 1; int64 b = 2;  | ALIKE
+          proto    | int64 v = 1; int64 a = 2; | proto | int64 v = 1; string b = 2; | DIFFERENT
           proto    | int64 v = 1; | proto    | int64 v = 1; int64 w = 2; | ALIKE
           proto    | int64 v = 1; | proto    | int64 v = 2;              | DIFFERENT
           proto    | int64 v = 1; | proto    | sint64 v = 1;             | DIFFERENT
