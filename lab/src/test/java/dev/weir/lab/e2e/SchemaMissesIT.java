@@ -264,8 +264,7 @@ class SchemaMissesIT {
         "SELECT SUM(price) AS total FROM %s GROUP BY HOP(INTERVAL '2' SECOND, INTERVAL '4' SECOND)"
             .formatted(site.input());
     String more =
-        site.jobText()
-            .replace("queries:", "queries:\n  sliding: {sql: \"%s\"}".formatted(sliding));
+        site.jobText().replace("queries:", "queries:\n  sliding: {sql: \"%s\"}".formatted(sliding));
     Site.succeed(site.start("apply", "--job", site.write("more.yaml", more)));
     long firstMs =
         JobHistory.read(site.kafka(), site.topics()).orElseThrow().latest().firstWindowMs();
