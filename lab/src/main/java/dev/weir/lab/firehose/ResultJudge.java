@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Compares the results of pacing jobs with the pumps' truth, window by window. One thread owns an
@@ -44,6 +46,8 @@ public final class ResultJudge implements AutoCloseable {
     /** The same for a load that has ended, so that it takes nothing from what is timed. */
     AFTERWARDS
   }
+
+  private record Heard(ParsedResultRecord result, long atMs) {}
 
   /** One job's results. */
   private static final class Results {
@@ -197,16 +201,16 @@ public final class ResultJudge implements AutoCloseable {
     arrival.ifPresent(
         news ->
             news.records().parallelStream()
-                .flatMap(record -> JsonRows.of(record).stream())
-                .filter(json -> !isForAnotherJudge(json))
-                .map(parser::parse)
+                .flatMap(record -> parse(record, goesByStamps() ? record.timestamp() : news.atMs()))
                 .toList()
-                .forEach(result -> hear(results, result, timeOf(news))));
+                .forEach(each -> hear(results, each.result(), each.atMs())));
     return arrival.isPresent();
   }
 
-  private long timeOf(JudgedTopicFeed.Arrival news) {
-    return goesByStamps() ? news.records().get(news.records().size() - 1).timestamp() : news.atMs();
+  private Stream<Heard> parse(ConsumerRecord<byte[], byte[]> record, long atMs) {
+    return JsonRows.of(record).stream()
+        .filter(json -> !isForAnotherJudge(json))
+        .map(json -> new Heard(parser.parse(json), atMs));
   }
 
   /** It looks only at the start of a record, since to parse it all is most of a judge's work. */
