@@ -4,6 +4,7 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /**
  * Writes and reads some columns, each in its low bits up to the highest that varies. The bits above
@@ -12,6 +13,10 @@ import java.util.Objects;
  * with vectors.
  */
 final class PackedColumns {
+
+  // Many columns hold nothing else, and copying is the fastest way to fill them.
+  static final long[] ZEROS = new long[RunBlock.MOST_CELLS];
+  private static final long[] ONES = LongStream.generate(() -> 1).limit(ZEROS.length).toArray();
 
   private final long[] words = new long[RunBlock.MOST_CELLS];
   private long[][] columns = {};
@@ -70,7 +75,11 @@ final class PackedColumns {
       }
       in.lowBits(words, 0, cells, bits);
       for (int i = from, shift = 0; i < to; shift += widths[i++]) {
-        shiftOut(words, shift, mask(widths[i]), highBits[i], columns[i], cells);
+        if (widths[i] == 0 && highBits[i] >>> 1 == 0) {
+          System.arraycopy(highBits[i] == 0 ? ZEROS : ONES, 0, columns[i], 0, cells);
+        } else {
+          shiftOut(words, shift, mask(widths[i]), highBits[i], columns[i], cells);
+        }
       }
     }
     clear();

@@ -36,8 +36,6 @@ public final class RunWriter {
   /** If decimal templates take no more bits than this, an id is not in hex. */
   private static final int BITS_OF_FEW_TEMPLATES = 8;
 
-  private static final long[] ZEROS = new long[MOST_CELLS];
-
   private final WordDictionary[] dictionaries =
       Stream.generate(WordDictionary::new).limit(MOST_NAME_WORDS).toArray(WordDictionary[]::new);
   private final ShapeDictionary shapes = new ShapeDictionary();
@@ -167,7 +165,7 @@ public final class RunWriter {
 
   private void splitNames(RunBlock block) {
     for (int index = 0; index < nameWords; index++) {
-      left[index] = index < block.nameWords() ? block.nameWord(index) : ZEROS;
+      left[index] = index < block.nameWords() ? block.nameWord(index) : PackedColumns.ZEROS;
       if (digits[index] != null) {
         digits[index].split(left[index], block.size(), templates[index], numbers[index]);
         left[index] = templates[index];

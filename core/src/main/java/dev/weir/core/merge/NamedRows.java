@@ -36,6 +36,7 @@ final class NamedRows {
 
   private final int cells;
   private final long[] salts = new long[RunBlock.MOST_NAME_WORDS];
+  private final long lastSalt;
 
   private long[] words = {};
   private int[] slots = new int[FIRST_SLOTS];
@@ -43,8 +44,10 @@ final class NamedRows {
   private int nameWords = 1;
   private int size;
 
-  // By cell of the block in hand: its hash, where its likely row's name is, and if that is another.
-  private final long[] hashes = new long[RunBlock.MOST_CELLS];
+  // By cell of the block in hand: its hash before and after the last step, where its likely row's
+  // name is, and if that is another.
+  private final long[] sums = new long[RunBlock.MOST_CELLS];
+  private final int[] hashes = new int[RunBlock.MOST_CELLS];
   private final int[] places = new int[RunBlock.MOST_CELLS];
   private final long[] differences = new long[RunBlock.MOST_CELLS];
 
@@ -62,6 +65,7 @@ final class NamedRows {
   /** With a salt of 0 all names have one hash. */
   NamedRows(int cells, long salt) {
     this.cells = cells;
+    lastSalt = salt * GOLDEN;
     for (int index = 0; index < salts.length; index++) {
       salts[index] = fold((index == 0 ? salt : salts[index - 1]) * GOLDEN, GOLDEN);
     }
@@ -117,23 +121,37 @@ final class NamedRows {
       }
     }
     words = FlatArrays.reserve(words, cellsOf(size + count));
-    Arrays.fill(hashes, 0);
+    Arrays.fill(sums, 0);
     Arrays.fill(differences, size == 0 ? 1 : 0);
-    for (int index = 0; index < block.nameWords(); index++) {
-      hashAll(block.nameWord(index), salts[index], count);
+    for (int index = 0; index < block.nameWords(); index += 2) {
+      hashAll(wordsOf(block, index), wordsOf(block, index + 1), index, count);
     }
+    finishAll(count);
     loadSlots(count);
     guessAll(rows, count);
     loadRows(count);
-    for (int index = 0; index < nameWords; index++) {
-      compareAll(index < block.nameWords() ? block.nameWord(index) : ZEROS, index, count);
+    for (int index = 0; index < nameWords; index += 2) {
+      int next = Math.min(index + 1, nameWords - 1);
+      compareAll(wordsOf(block, index), index, wordsOf(block, next), next, count);
     }
     addUnguessed(block, rows);
   }
 
-  private void hashAll(long[] column, long salt, int count) {
+  private static long[] wordsOf(RunBlock block, int index) {
+    return index < block.nameWords() ? block.nameWord(index) : ZEROS;
+  }
+
+  private void hashAll(long[] column, long[] nextColumn, int index, int count) {
+    long salt = salts[index];
+    long nextSalt = salts[index + 1];
     for (int cell = 0; cell < count; cell++) {
-      hashes[cell] += fold(column[cell], salt);
+      sums[cell] += hashOfPair(column[cell], nextColumn[cell], salt, nextSalt);
+    }
+  }
+
+  private void finishAll(int count) {
+    for (int cell = 0; cell < count; cell++) {
+      hashes[cell] = finish(sums[cell]);
     }
   }
 
@@ -141,7 +159,7 @@ final class NamedRows {
   private void loadSlots(int count) {
     int sum = 0;
     for (int cell = 0; cell < count; cell++) {
-      sum += slots[finish(hashes[cell]) & (slots.length - 1)];
+      sum += slots[hashes[cell] & (slots.length - 1)];
     }
     touched = sum;
   }
@@ -158,7 +176,7 @@ final class NamedRows {
   private void guessAll(int[] rows, int count) {
     int last = slots.length - 1;
     for (int cell = 0; cell < count; cell++) {
-      int hash = finish(hashes[cell]);
+      int hash = hashes[cell];
       int own = slots[hash & last];
       int other = (own ^ hash) & ~last;
       int slot = own ^ ((own ^ slots[(hash + 1) & last]) & ((other | -other) >> 31));
@@ -168,9 +186,11 @@ final class NamedRows {
     }
   }
 
-  private void compareAll(long[] column, int index, int count) {
+  private void compareAll(long[] column, int index, long[] nextColumn, int next, int count) {
     for (int cell = 0; cell < count; cell++) {
-      differences[cell] |= words[places[cell] + index] ^ column[cell];
+      int at = places[cell];
+      differences[cell] |=
+          (words[at + index] ^ column[cell]) | (words[at + next] ^ nextColumn[cell]);
     }
   }
 
@@ -186,7 +206,7 @@ final class NamedRows {
       for (int index = 0; index < block.nameWords(); index++) {
         name[index] = block.nameWord(index)[cell];
       }
-      rows[cell] = add(finish(hashes[cell]));
+      rows[cell] = add(hashes[cell]);
     }
   }
 
@@ -238,13 +258,21 @@ final class NamedRows {
     return hash(name, 0);
   }
 
-  /** A word of 0 adds nothing, so a hash does not depend on how many words the rows have. */
   private int hash(long[] from, int at) {
     long sum = 0;
-    for (int index = 0; index < nameWords; index++) {
-      sum += fold(from[at + index], salts[index]);
+    for (int index = 0; index < nameWords; index += 2) {
+      long next = index + 1 < nameWords ? from[at + index + 1] : 0;
+      sum += hashOfPair(from[at + index], next, salts[index], salts[index + 1]);
     }
     return finish(sum);
+  }
+
+  /**
+   * One product for two words, as in wyhash. Words of 0 give 0, so a name's hash does not depend on
+   * how many words the rows have.
+   */
+  private static long hashOfPair(long word, long next, long salt, long nextSalt) {
+    return fold(word ^ salt, next ^ nextSalt) - fold(salt, nextSalt);
   }
 
   /** A hash of a row's name that is the same on every node. */
@@ -261,8 +289,8 @@ final class NamedRows {
     return (word * salt) ^ Math.multiplyHigh(word, salt);
   }
 
-  private static int finish(long sum) {
-    return (int) ((sum * GOLDEN) >>> Integer.SIZE);
+  private int finish(long sum) {
+    return (int) ((sum * lastSalt) >>> Integer.SIZE);
   }
 
   /** The slots must be empty. */

@@ -57,11 +57,17 @@ final class WindowStrata {
   private final Optional<QueryGroupShare> share;
   private final NamedRows names;
 
-  // For the run in hand: its reader, a block of it, each cell's stratum, and one stratum's cells.
+  // For the run in hand: its reader, a block of it, each cell's stratum, the cells that are in the
+  // head, and one stratum's cells.
   private final RunReader run;
   private final RunBlock block;
   private final int[] strataOfBlock = new int[RunBlock.MOST_CELLS];
+  private final int[] cellsInHead = new int[RunBlock.MOST_CELLS + 1];
   private final long[] cells;
+
+  /** Written only so that the compiler cannot drop the loads that fill the cache. */
+  @SuppressWarnings("unused")
+  private double touched;
 
   /** By query. Each is brought up to date when it is asked for. */
   private final List<StratumGroups> groups;
@@ -236,8 +242,11 @@ final class WindowStrata {
   private void addBlock(
       int[] strata, WireReader in, Partial partial, int place, double[] odds, boolean studiesAll) {
     int count = block.size();
-    for (int from = 0; from < count; ) {
-      int cell = studiesAll ? from : nextInHead(strata, from, count);
+    if (!studiesAll) {
+      loadHead(strata, listHead(strata, count));
+    }
+    for (int from = 0, next = 0; from < count; next++) {
+      int cell = studiesAll ? from : cellsInHead[next];
       if (odds.length > 0) {
         blocks.add(strata, from, cell, in, place, odds);
       }
@@ -278,12 +287,27 @@ final class WindowStrata {
     }
   }
 
-  private int nextInHead(int[] strata, int from, int count) {
-    int cell = from;
-    while (cell < count && isInTail(strata[cell])) {
-      cell++;
+  /** Lists a block's cells whose strata are in the head, and then its end. Gives their number. */
+  private int listHead(int[] strata, int count) {
+    int listed = 0;
+    for (int cell = 0; cell < count; cell++) {
+      cellsInHead[listed] = cell;
+      listed += (int) (placed[strata[cell] >>> 6] >>> strata[cell]) & 1;
     }
-    return cell;
+    cellsInHead[listed] = count;
+    return listed;
+  }
+
+  /** Java has no prefetch, but in a loop that only loads, the processor waits for many at once. */
+  private void loadHead(int[] strata, int listed) {
+    double sum = 0;
+    for (int i = 0; i < listed; i++) {
+      StratumSums sums = sumsOf(strata[cellsInHead[i]]);
+      for (int term = 0; term < plain.layout.terms(); term++) {
+        sum += sums.estimator(term).size();
+      }
+    }
+    touched = sum;
   }
 
   /** The stratum that has the sums for a name and its like, as far as the share wants them. */
