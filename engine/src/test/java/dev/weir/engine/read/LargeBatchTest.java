@@ -19,6 +19,7 @@ import dev.weir.query.JobFile;
 import dev.weir.query.decode.Decoders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,8 +64,25 @@ class LargeBatchTest {
     assertThat(partials).allMatch(partial -> partial.bytes() < 1 << 20);
   }
 
-  private void assertReadsExactly(CompiledJob compiled, Reader reader, int items) {
-    List<String> lines = IntStream.range(0, GROUPS / items).mapToObj(n -> line(n, items)).toList();
+  @Test
+  void norIfIdsThatPackedWellGiveWayToRandomOnes() {
+    Reader reader = reader(job(1, true));
+    reader.room(1 << 20);
+    reader.limitPartialsTo(200_000);
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> lines =
+        IntStream.range(0, 200_000)
+            .mapToObj(n -> n < 150_000 ? "" + n : Long.toString(random.nextLong(1L << 62), 36))
+            .map(id -> " {\"g\":\"" + id + "\",\"cost\":7}")
+            .toList();
+
+    read(reader, lines);
+
+    assertThat(partials.stream().mapToInt(Partial::strata).sum()).isEqualTo(lines.size());
+    assertThat(partials).allMatch(partial -> partial.bytes() < 200_000);
+  }
+
+  private static void read(Reader reader, List<String> lines) {
     PartitionCursor cursor = reader.liveCursors().get(0);
     CursorGroup group = reader.cursorGroups().get(0);
     cursor.located(0, 0, 0);
@@ -73,6 +91,11 @@ class LargeBatchTest {
     }
     cursor.provenEnd(lines.size(), WINDOW_MS);
     group.sendDue(WINDOW_MS);
+  }
+
+  private void assertReadsExactly(CompiledJob compiled, Reader reader, int items) {
+    List<String> lines = IntStream.range(0, GROUPS / items).mapToObj(n -> line(n, items)).toList();
+    read(reader, lines);
 
     var sums = new WindowSums(compiled, PartialSelection.of(partials), 1, 100_000);
     Result result = ResultBuilder.result(compiled, 0, 0, sums, PriorWindowEvidence.none(compiled));
