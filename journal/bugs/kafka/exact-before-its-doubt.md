@@ -10,6 +10,14 @@ But `BrokerUptimes` looked at the connections only of replicas whose partition h
 
 **Fix.** The end of any broker's connection is noted. The same six faults then left no whole result in doubt.
 
+**A death that ends no connection,** as in a power cut, had the same race. Behind a relay that hid the end of the broker's connections, one fault of seven left a whole result in doubt. With only one source, none of fourteen did.
+So mergers now also take a doubt for likely once Kafka has left a partition without a leader, until the watch has compared it (`likelyDoubt`). Lanes and recounts wait for that look instead. Seven more such faults then left none, which is too few to prove much.
+
+**Cost.** If such a broker was only frozen, a result that is ready before that look is flagged and recounted. A flushed input, or one that has another replica in sync, pays nothing.
+
+**What is left** (DOUBT-1, by a reading of the code). If every broker loses power at once and the node does not, nobody tells it that a partition has no leader, and the race remains.
+To close it, a merger would have to hold back a whole window until the watch has looked. To flag on silence alone would cost every short freeze of a lone broker its exact results.
+
 **Wrong guesses.** That the frozen broker's other roles mattered, or that the test read the doubts before they were saved. It passed with that broker leading the results, and a command's own look needs no saved doubt.
 
-**Test.** `BrokerUptimesIT`.
+**Tests.** `BrokerUptimesIT` and `InputLossDetectorIT`.

@@ -70,6 +70,13 @@ final class InputLeaders {
     return Collections.unmodifiableMap(leaders);
   }
 
+  /** Whether Kafka has said that it has no leader, and not merely left that unknown. */
+  boolean isOffline(int partition) {
+    TopicPartition named = brokers.partitions().at(partition);
+    return brokers.partitionsOf(named.topic()).stream()
+        .anyMatch(each -> each.partition() == named.partition() && each.leader() == null);
+  }
+
   Map<Integer, Long> ends() {
     return ask(leaders.keySet(), this::question, offsets::ends);
   }

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -92,6 +93,9 @@ final class InputLossDetector implements AutoCloseable {
   /** By partition, who was last seen in sync with the leader whose end is known. */
   private final Map<Integer, List<Node>> wereInSync = new HashMap<>();
 
+  /** By partition, the epoch of the known end after which Kafka was last seen to have no leader. */
+  private final Map<Integer, Integer> leaderlessAfter = new HashMap<>();
+
   /** By partition, the leader that has followed that one. */
   private final Map<Integer, Found> successors = new HashMap<>();
 
@@ -138,6 +142,14 @@ final class InputLossDetector implements AutoCloseable {
             wereInSync.put(partition, leader.inSync());
           }
         });
+    known
+        .byPartition()
+        .forEach(
+            (partition, end) -> {
+              if (!leaders.containsKey(partition) && input.isOffline(partition)) {
+                leaderlessAfter.put(partition, end.leaderEpoch());
+              }
+            });
     uptimes.keep(inSync(leaders.keySet()));
     noteAwake();
     if (System.nanoTime() - refreshedNs > REFRESH.toNanos()) {
@@ -292,15 +304,29 @@ final class InputLossDetector implements AutoCloseable {
    * gets a new leader. Readers may find that leader first, so results must not wait for a look.
    */
   Optional<InputDoubt> comingDoubt(Finding finding) {
+    return doubtAtBest(finding, false);
+  }
+
+  /**
+   * The same if the replicas that Kafka has given up are dead. They may only be frozen, but a
+   * machine that loses power ends no connection.
+   */
+  Optional<InputDoubt> likelyDoubt(Finding finding) {
+    return doubtAtBest(finding, true);
+  }
+
+  private Optional<InputDoubt> doubtAtBest(Finding finding, boolean believesKafka) {
     return finding.before().byPartition().entrySet().stream()
         .filter(end -> !finding.hasCompared(end.getKey()) && end.getValue().watchedMs() > 0)
-        .map(end -> bestChangeOf(end.getKey(), end.getValue()))
+        .map(end -> bestChangeOf(end.getKey(), end.getValue(), believesKafka))
         .filter(change -> !change.isClean())
         .map(change -> new InputDoubt(change.watchedMs(), Long.MAX_VALUE))
         .reduce(InputDoubt::through);
   }
 
-  private LeaderChange bestChangeOf(int partition, End old) {
+  private LeaderChange bestChangeOf(int partition, End old, boolean believesKafka) {
+    boolean areAllDead =
+        believesKafka && Objects.equals(leaderlessAfter.get(partition), old.leaderEpoch());
     List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
     long watchedNs = watchedNs(old);
     Durability settings = durability.get();
@@ -308,7 +334,9 @@ final class InputLossDetector implements AutoCloseable {
         new Witness(
             couldVouch(partition, old),
             !inSync.isEmpty() && !settings.allowsUnclean(),
-            inSync.stream().anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
+            !areAllDead
+                && inSync.stream()
+                    .anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
     return new LeaderChange(
         old.watchedMs(),
         clock.getAsLong(),

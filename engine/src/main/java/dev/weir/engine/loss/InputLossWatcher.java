@@ -69,6 +69,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final Map<Integer, LeaderChange> suspected = new HashMap<>();
   private long suspectedNs;
   private Optional<InputDoubt> coming = Optional.empty();
+  private Optional<InputDoubt> likely = Optional.empty();
 
   /** When the last look began that compared every partition. */
   private volatile OptionalLong comparedNs = OptionalLong.empty();
@@ -80,6 +81,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private volatile long steppedNs = System.nanoTime();
   private volatile long wokeNs = steppedNs - LONGEST_STEP.toNanos();
   private volatile InputGaps gaps = InputGaps.ALL_IN_DOUBT;
+  private volatile InputGaps gapsOfMergers = gaps;
   private volatile InputGaps recorded = InputGaps.NONE;
 
   /** Only a few nodes need save the ends. The others follow those, and stand by as witnesses. */
@@ -144,6 +146,11 @@ public final class InputLossWatcher implements WorkerThread.Task {
     return gaps;
   }
 
+  /** With a doubt that is only likely, since mergers do not wait for a look. For any thread. */
+  public InputGaps gapsOfMergers() {
+    return gapsOfMergers;
+  }
+
   /**
    * Whether it has compared every partition with its known end since a {@link System#nanoTime}, so
    * that its gaps allow for any change of leader before then. For any thread.
@@ -173,7 +180,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
         hasCaughtUp = true;
       }
       recreation.check(topic::saveAgain);
-      boolean isUnsure = !hasLooked || !suspected.isEmpty() || coming.isPresent();
+      boolean isUnsure = !hasLooked || !suspected.isEmpty() || likely.isPresent();
       if (isUnsure || savesEnds.getAsBoolean() || isStale()) {
         look();
       } else {
@@ -246,6 +253,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private void forgetAnswered(Finding finding) {
     suspected.keySet().removeIf(finding::hasCompared);
     coming = detector.comingDoubt(finding);
+    likely = detector.likelyDoubt(finding).or(() -> coming);
   }
 
   private boolean isGraceOver() {
@@ -317,6 +325,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
       doubts.addAll(InputGaps.ALL_IN_DOUBT.doubts());
     }
     gaps = new InputGaps(Set.copyOf(losses), List.copyOf(doubts));
+    likely.ifPresent(doubts::add);
+    gapsOfMergers = new InputGaps(gaps.losses(), List.copyOf(doubts));
   }
 
   @Override

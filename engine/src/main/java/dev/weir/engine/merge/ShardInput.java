@@ -86,7 +86,7 @@ final class ShardInput implements AutoCloseable {
             s ->
                 losses
                     .get(s)
-                    .gaps()
+                    .gapsOfMergers()
                     .lostUntil(losses.size() == 1 ? -1 : replacedMs(s))
                     .plus(partitionCount.lacksNumbers(s) ? InputGaps.ALL_IN_DOUBT : InputGaps.NONE))
         .toList();
