@@ -27,12 +27,6 @@ final class TailGroups {
   /** So many strata's rows stay in the cache while each source takes its pass. */
   private static final int BLOCK = 256;
 
-  /** Rows are sorted by so many of the query's last counts. */
-  private static final int COUNTS_IN_THE_ORDER = 2;
-
-  /** Counts from this on are seldom equal, and are left in no order. */
-  private static final int LARGE_COUNT = 1023;
-
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
   private final int query;
@@ -178,45 +172,15 @@ final class TailGroups {
     return values[source][group];
   }
 
-  /**
-   * Those that are among these and have any event of the query. They are in the order of their
-   * counts, so that most rows end as the one before does, which then costs next to nothing to write
-   * and to send. See journal/decisions/rows-in-order-of-counts.md.
-   */
+  /** Those that are among these and have any event of the query, in their {@link TailOrder}. */
   int[] listRows() {
     int[] groups = new int[rows()];
     for (int group = 0, count = 0; count < groups.length; group++) {
       groups[count] = group;
       count += values[0][group] > 0 ? 1 : 0;
     }
-    int[] counts =
-        IntStream.range(0, values.length)
-            .filter(source -> output.sources().get(source).term() == 0)
-            .toArray();
-    for (int i = Math.max(0, counts.length - COUNTS_IN_THE_ORDER); i < counts.length; i++) {
-      groups = inOrderOf(values[counts[i]], groups);
-    }
-    return groups;
-  }
-
-  /** A stable counting sort, with the largest first. */
-  private static int[] inOrderOf(double[] counts, int[] groups) {
-    int[] places = new int[LARGE_COUNT + 2];
-    for (int group : groups) {
-      places[rankOf(counts[group]) + 1]++;
-    }
-    for (int count = 0; count < LARGE_COUNT; count++) {
-      places[count + 1] += places[count];
-    }
-    int[] sorted = new int[groups.length];
-    for (int group : groups) {
-      sorted[places[rankOf(counts[group])]++] = group;
-    }
-    return sorted;
-  }
-
-  private static int rankOf(double count) {
-    return LARGE_COUNT - Math.min(LARGE_COUNT, (int) count);
+    return TailOrder.of(
+        groups, values, source -> output.sources().get(source).term() == 0, names());
   }
 
   int rows() {

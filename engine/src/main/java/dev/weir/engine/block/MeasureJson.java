@@ -45,7 +45,7 @@ abstract sealed class MeasureJson {
     digits.clear();
     digits.number(value);
     text.put(name);
-    text.put(digits.buffer(), 0, digits.size());
+    text.putValue(digits.buffer(), 0, digits.size());
   }
 
   /** The estimate and its two ends. */
@@ -54,13 +54,10 @@ abstract sealed class MeasureJson {
 
     private static final int SMALL_COUNTS = 256;
 
-    /** Fewer digits are cheaper to write again than to refer to. */
-    private static final int LEAST_DIGITS_TO_REPEAT = 5;
-
     private final Phrase estimate;
     private final Phrase low = member(1);
     private final Phrase high = member(2);
-    private final Passage longNumber = new Passage();
+    private final Passage number = new Passage();
 
     /** By value, the whole text of a small exact count. */
     private final Passage[] smallCounts = new Passage[SMALL_COUNTS];
@@ -102,10 +99,7 @@ abstract sealed class MeasureJson {
 
     private void writeBound(int row, RowText text) {
       writeNumber(estimate, estimates[row], text);
-      longNumber.forget();
-      if (digits.size() >= LEAST_DIGITS_TO_REPEAT) {
-        text.remember(longNumber, text.position() - digits.size());
-      }
+      text.remember(number, text.position() - digits.size());
       if (lows[row] != estimates[row]) {
         writeNumber(low, lows[row], text);
         writeNumber(high, highs[row], text);
@@ -121,9 +115,7 @@ abstract sealed class MeasureJson {
 
     private void writeAgain(Phrase name, RowText text) {
       text.put(name);
-      if (!text.repeat(longNumber)) {
-        text.put(digits.buffer(), 0, digits.size());
-      }
+      text.putValue(digits.buffer(), digits.size(), number);
     }
   }
 

@@ -30,7 +30,8 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
   /** So that a record with a block is under the 1 MiB that stock brokers and producers take. */
   static final int MOST_BYTES = 880_000;
 
-  private static final int MOST_ROWS = 8192;
+  /** So that a column of reals and its nulls are within LZ4's reach of their copies. */
+  private static final int MOST_ROWS = 8000;
 
   /** An index, and a place in a dictionary. */
   private static final int BYTES_PER_TEXT = 6;

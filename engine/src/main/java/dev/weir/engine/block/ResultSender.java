@@ -27,14 +27,14 @@ import org.apache.kafka.common.header.Header;
  * are written side by side, while the broker takes the earlier ones. One thread owns an instance.
  */
 public final class ResultSender {
-  /** About 4 MB of exact rows, and 15 ms of work. See journal/decisions/rows-to-batches.md. */
+  /** About 3 MB of exact rows, and 15 ms of work. See journal/decisions/rows-to-batches.md. */
   private static final int BLOCKS_IN_A_RUN = 32;
 
   private static final int BLOCKS_IN_A_RUN_WITH_JSON = 12;
 
   // What an exact row of a few measures comes to, with some room.
   private static final int USUAL_BYTES_IN_A_BLOCK = 28;
-  private static final int USUAL_BYTES_WITH_JSON = 88;
+  private static final int USUAL_BYTES_WITH_JSON = 72;
 
   /** Kafka's default limit on a batch, less some room. */
   private static final int LARGEST_RECORD_BYTES = 1_000_000;

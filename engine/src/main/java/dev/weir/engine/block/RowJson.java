@@ -282,7 +282,7 @@ public final class RowJson {
     boolean isNull = names[end] == GroupNames.NULL;
     if (!isNull && fields[field].isText() && GroupValues.needsNoEscape(names, start, end)) {
       text.put(beforeText[field]);
-      text.put(names, start, end - start);
+      text.putValue(names, start, end - start);
       text.put(QUOTE);
     } else {
       writeOther(field, names, start, end, text);
@@ -301,7 +301,7 @@ public final class RowJson {
     } else {
       writeUnusual(fields[field], isNull ? null : new String(names, start, end - start, UTF_8));
     }
-    text.put(json.buffer(), 0, json.size());
+    text.putValue(json.buffer(), 0, json.size());
   }
 
   private static boolean isSpelledAsHeld(Field.Type type) {

@@ -92,6 +92,56 @@ class ResultBatchesTest {
     assertThat(ofFour - ofOne).isLessThan(20_000 * 10);
   }
 
+  /** The longer a query's and a measure's names, the longer the matches beside a row's prefix. */
+  @Test
+  void rowsLikeTheirNeighboursComeOutWholeWhateverTheLengthsOfTheirMatches() {
+    Random random = new Random(1);
+    for (int length = 1; length < 560; length++) {
+      int step = 1 << random.nextInt(12);
+      ResultBlock rows =
+          block(
+              length % 100 == 0 ? 9000 : 140,
+              2,
+              n -> Bound.exact(99_000 + (n >> 1) * step + random.nextInt(2)));
+      var heading =
+          new ResultBlock.Heading(
+              "q".repeat(length),
+              0,
+              1,
+              false,
+              0,
+              0.95,
+              false,
+              rows.heading().groupFields(),
+              List.of("m", "n".repeat(560 - length)));
+      ResultPart part = part(new ResultBlock(heading, rows.published(), Optional.empty()));
+
+      var records = records(send(List.of(part), new ResultLayout(true, "lz4"), ROOMY));
+
+      assertThat(texts(records.stream().map(ConsumerRecord::value).toList()))
+          .isEqualTo(texts(part.json()));
+    }
+  }
+
+  @Test
+  void aRowThatDiffersFromTheLastInFiveBytesTakesAMatchForEach() {
+    ResultPart part = part(block(20_000, 1, n -> Bound.exact(1_000_000 + n)));
+
+    long ofBlocks = ResultSender.discard(List.of(part), new ResultLayout(false, "lz4"));
+    long ofBoth = ResultSender.discard(List.of(part), new ResultLayout(true, "lz4"));
+
+    assertThat(ofBoth - ofBlocks).isLessThan(20_000 * 27);
+  }
+
+  @Test
+  void theEndsOfAnExactMeasureTakeNextToNoBytesInABlockOfNarrowRows() {
+    Random random = new Random(1);
+    ResultPart part = part(block(20_000, 1, n -> Bound.exact(random.nextDouble())));
+
+    assertThat(ResultSender.discard(List.of(part), new ResultLayout(false, "lz4")))
+        .isLessThan(20_000 * 22);
+  }
+
   @Test
   void coveredRowsAreLeftOutOfABatchThatAStockProducerHasPackedAgain() {
     ResultPart part = part(block(12_000, 4, Bound::exact));

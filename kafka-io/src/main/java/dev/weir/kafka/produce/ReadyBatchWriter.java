@@ -217,7 +217,7 @@ public final class ReadyBatchWriter {
     }
     // Its length, its attributes and time, its number, its null key, and its value's length.
     long start = rows.position();
-    rows.mark();
+    rows.beginRecord();
     rows.put(0, Short.BYTES + 2);
     int number = count++ << 1;
     for (; number >= 0x80; number >>>= 7) {
@@ -248,8 +248,10 @@ public final class ReadyBatchWriter {
         lastPhrase = last;
       }
       int content = (int) (rows.position() - valueStart);
-      rows.fill(0, shortVarint(prefixBytes - Short.BYTES + content));
-      rows.fill(prefixBytes - Short.BYTES, shortVarint(content - headerBytes));
+      rows.endRecord(
+          prefixBytes,
+          shortVarint(prefixBytes - Short.BYTES + content),
+          shortVarint(content - headerBytes));
     } else {
       stage(rows.size() - headerBytes, headerBytes).put(rows.buffer(), 0, rows.size());
     }

@@ -13,6 +13,9 @@ import java.util.Arrays;
  * The block is ordinary LZ4: runs of literal bytes, each followed by a match, which is a distance
  * back and a length. See journal/decisions/rows-to-batches.md for the gain.
  *
+ * <p>A match also takes in what its neighbours share with those of its source: the first bytes of
+ * the value after it, and all but a byte of a record's prefix. That costs it nothing.
+ *
  * <p>It can keep plain text instead, for which nothing is ever a repeat. One thread owns an
  * instance, and the passages that are used with it.
  */
@@ -35,6 +38,11 @@ public final class RowText {
 
   /** Text up to this long is copied as two words, so there must be that much room to spare. */
   private static final int SHORT_TEXT = 2 * Long.BYTES;
+
+  /** A token and a distance. */
+  private static final int MATCH_BYTES = 3;
+
+  private static final int REMEMBERED_VALUES = 1024;
 
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -79,14 +87,40 @@ public final class RowText {
   private int matchAt;
   private int matchLength;
 
-  /** A place among the literals that is to be filled in later, and moves with them. */
-  private int markAt;
+  /** The position at its end, and that at the end of what it repeats. */
+  private long matchEnd = -1;
+
+  private long sourceEnd;
+
+  // Recent values, by the low bits of their positions: that position, and the first eight bytes.
+  private final long[] valueStarts = new long[REMEMBERED_VALUES];
+  private final long[] valueWords = new long[REMEMBERED_VALUES];
+  private final byte[] valueLengths = new byte[REMEMBERED_VALUES];
+
+  /** Where the prefix of the record in hand is among the literals. It moves with them. */
+  private int prefixAt;
+
+  /** The token of those literals. */
+  private int prefixTokenAt;
+
+  // The positions of that prefix and of the last record's.
+  private long prefixStart = -1;
+  private long lastPrefixStart;
+
+  /** Whether a long match ends at this prefix, and its source at the last one. */
+  private boolean followsAsLast;
+
+  // The last prefix's length, and its first and last eight bytes.
+  private int lastPrefixBytes;
+  private long lastPrefixHead;
+  private long lastPrefixTail;
 
   /** Forgets its text, and makes room for so many bytes of plain text. */
   public RowText beginPlain(int mostBytes) {
     reserve(mostBytes);
     size = 0;
     reach = Long.MAX_VALUE;
+    matchEnd = -1;
     return this;
   }
 
@@ -96,6 +130,7 @@ public final class RowText {
     tokenAt = 0;
     size = 1;
     reach = position;
+    matchEnd = -1;
   }
 
   private void reserve(int mostBytes) {
@@ -123,6 +158,52 @@ public final class RowText {
     }
     size += length;
     position += length;
+  }
+
+  /** Takes a value that may begin as did the last one that came after the same passage. */
+  public void putValue(byte[] text, int start, int length) {
+    int shared = shareWithSource(text, start, length);
+    lengthenMatch(shared);
+    put(text, start + shared, length - shared);
+  }
+
+  /** The same for a value that a passage has too. It repeats that if it would take fewer bytes. */
+  public void putValue(byte[] text, int length, Passage same) {
+    int shared = shareWithSource(text, 0, length);
+    if (length - shared <= MATCH_BYTES || !repeat(same)) {
+      lengthenMatch(shared);
+      put(text, shared, length - shared);
+    }
+  }
+
+  /** Notes the next value, and gives how many of its bytes the last match could take in. */
+  private int shareWithSource(byte[] text, int start, int length) {
+    if (start > text.length - Long.BYTES) {
+      return 0;
+    }
+    long word = (long) WORD.get(text, start);
+    int inWord = Math.min(length, Long.BYTES);
+    int source = (int) sourceEnd & (REMEMBERED_VALUES - 1);
+    int shared = 0;
+    if (matchEnd == position && valueStarts[source] == sourceEnd) {
+      int same = Long.numberOfTrailingZeros(word ^ valueWords[source]) >> 3;
+      shared = Math.min(same, Math.min(inWord, valueLengths[source]));
+    }
+    int own = (int) position & (REMEMBERED_VALUES - 1);
+    valueStarts[own] = position;
+    valueWords[own] = word;
+    valueLengths[own] = (byte) inWord;
+    return shared;
+  }
+
+  private void lengthenMatch(int more) {
+    if (matchEnd == position) {
+      matchLength += more;
+      sourceEnd += more;
+      position += more;
+      matchEnd = position;
+      endMatch(Byte.toUnsignedInt(bytes[matchTokenAt]) >> 4);
+    }
   }
 
   /** Takes up to eight bytes, the lowest first. */
@@ -154,6 +235,10 @@ public final class RowText {
     }
     passage.start = position;
     int length = passage.length;
+    if (matchEnd == position && sourceEnd == start) {
+      lengthenMatch(length);
+      return true;
+    }
     int literals = size - tokenAt - 1;
     if (literals >= LONG_LENGTH) {
       makeRoomForLength(literals);
@@ -163,6 +248,8 @@ public final class RowText {
     matchLength = length;
     PAIR.set(bytes, size, (short) (position - start));
     position += length;
+    matchEnd = position;
+    sourceEnd = start + length;
     endMatch(Math.min(literals, LONG_LENGTH));
     return true;
   }
@@ -172,7 +259,7 @@ public final class RowText {
     System.arraycopy(bytes, tokenAt + 1, bytes, tokenAt + 1 + more, literals);
     putLongLength(literals, tokenAt + 1);
     size += more;
-    markAt += markAt > tokenAt ? more : 0;
+    prefixAt += prefixAt > tokenAt ? more : 0;
   }
 
   private void endMatch(int literalsInToken) {
@@ -198,14 +285,65 @@ public final class RowText {
     return at;
   }
 
-  /** Notes this place for {@link #fill}. */
-  void mark() {
-    markAt = size;
+  /** What comes next is a record's prefix, of 8 to 14 bytes, which must be put as literals. */
+  void beginRecord() {
+    prefixAt = size;
+    prefixTokenAt = tokenAt;
+    lastPrefixStart = prefixStart;
+    prefixStart = position;
+    followsAsLast =
+        matchEnd == position
+            && sourceEnd == lastPrefixStart
+            && matchLength >= SHORTEST_MATCH + LONG_LENGTH;
   }
 
-  /** Replaces two literal bytes, so far after the mark. No repeat may have come in between. */
-  void fill(int afterMark, short pair) {
-    PAIR.set(bytes, markAt + afterMark, pair);
+  /**
+   * Fills in the two lengths with which that prefix begins and ends. If the matches on either side
+   * of it repeat what is beside the last record's prefix, they take in what the two share. That is
+   * all but one byte of the record's number, if the records are equally long.
+   */
+  void endRecord(int prefixBytes, short first, short last) {
+    PAIR.set(bytes, prefixAt, first);
+    PAIR.set(bytes, prefixAt + prefixBytes - Short.BYTES, last);
+    int distanceAt = prefixAt + prefixBytes;
+    long head = (long) WORD.get(bytes, prefixAt);
+    long tail = (long) WORD.get(bytes, distanceAt - Long.BYTES);
+    if (followsAsLast && prefixBytes == lastPrefixBytes && goesOnAsLast(prefixBytes)) {
+      // Two records differ in their numbers, so these do not overlap.
+      int front =
+          lengthenAt(prefixTokenAt - 1, Long.numberOfTrailingZeros(head ^ lastPrefixHead) >> 3);
+      int back =
+          lengthenAt(
+              distanceAt + Short.BYTES, Long.numberOfLeadingZeros(tail ^ lastPrefixTail) >> 3);
+      int left = prefixBytes - front - back;
+      bytes[prefixTokenAt] = (byte) (left << 4 | LONG_LENGTH);
+      for (int i = 0; i < left; i++) {
+        bytes[prefixAt + i] = bytes[prefixAt + front + i];
+      }
+      System.arraycopy(bytes, distanceAt, bytes, prefixAt + left, size - distanceAt);
+      size -= front + back;
+      tokenAt -= front + back;
+      matchTokenAt -= front + back;
+      matchAt -= front + back;
+    }
+    lastPrefixBytes = prefixBytes;
+    lastPrefixHead = head;
+    lastPrefixTail = tail;
+  }
+
+  /** Whether a long match with the last record comes right after the prefix, and then another. */
+  private boolean goesOnAsLast(int prefixBytes) {
+    return matchTokenAt > prefixTokenAt
+        && bytes[prefixTokenAt] == (byte) (prefixBytes << 4 | LONG_LENGTH)
+        && Short.toUnsignedInt((short) PAIR.get(bytes, prefixAt + prefixBytes))
+            == prefixStart - lastPrefixStart;
+  }
+
+  /** Adds to the last byte of a long length, if it is that and has room. Gives what it added. */
+  private int lengthenAt(int at, int more) {
+    int added = Byte.toUnsignedInt(bytes[at]) + more < FULL_BYTE ? more : 0;
+    bytes[at] += (byte) added;
+    return added;
   }
 
   /** How many bytes of text the block stands for. */
