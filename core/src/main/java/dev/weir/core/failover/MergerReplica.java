@@ -290,12 +290,13 @@ public final class MergerReplica {
   /**
    * A standby serializes the result too, so that it is ready to take over and its code is compiled.
    * But a long one would take the CPU from the shards that its node leads, just when they need it.
-   * So it drafts that only while it waits to be sure that the leader is dead.
+   * So it drafts that only while it waits to be sure that the leader is dead, and only once those
+   * shards have written theirs. Slow brokers put a live leader in doubt too.
    */
   private void standBy(long windowMs, boolean mayClaim, long nowMs) {
     if (!merger.hasLongWindows()) {
       publisher.render(merger.draft(windowMs));
-    } else if (detector.leaderIsInDoubt()) {
+    } else if (detector.leaderIsInDoubt() && log.hasCpuToSpare()) {
       merger.draft(windowMs);
     }
     if (mayClaim
@@ -479,11 +480,10 @@ public final class MergerReplica {
 
   /** Whether it has yet to publish a long window that could still be on time. */
   public boolean isInLongClose(long nowMs) {
-    long longestMs = Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2);
     return hasLongWindows
         && state().leads()
         && owedSinceMs <= nowMs
-        && nowMs - schedule.windowOf(nowMs) < longestMs;
+        && schedule.longCloseLeftMs(nowMs) > 0;
   }
 
   public ReplicaState state() {

@@ -75,6 +75,11 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
     return endMs(window) + deadlineMs * 31 / 40;
   }
 
+  /** How long after a time the close of a long window may still need every core and broker. */
+  public long longCloseLeftMs(long nowMs) {
+    return Math.max(0, windowOf(nowMs) + Math.min(deadlineMs, windowLengthMs / 2) - nowMs);
+  }
+
   /** Whether a commit requested now is late for the most urgent query. */
   public boolean isLate(long window, long nowMs) {
     return isLate(window, deadlineMs, nowMs);

@@ -2,6 +2,7 @@ package dev.weir.engine.late;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.NodeContext;
@@ -109,8 +110,7 @@ public final class LateMarkTask implements WorkerThread.Task {
    */
   private boolean isInLongClose(TopicPartition partition) {
     long nowMs = context.clock().nowMs();
-    Job job = jobAt(nowMs);
-    return nowMs - job.windowOf(nowMs) < Math.min(job.deadlineMs(), job.windowLengthMs() / 2)
+    return new DeadlineSchedule(jobAt(nowMs)).longCloseLeftMs(nowMs) > 0
         && mergingLongWindows.get().contains(partition.partition());
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
@@ -54,7 +55,9 @@ public final class MergerReplicas implements AutoCloseable {
     startedMs = context.clock().nowMs();
     turns =
         new ClosingTurns(
-            Runtime.getRuntime().availableProcessors(), context.compiled().job().deadlineMs() / 5);
+            Runtime.getRuntime().availableProcessors(),
+            context.compiled().job().deadlineMs() / 5,
+            this::hasYetToWrite);
   }
 
   /** For a node that reads nothing, and so has CPU to spare until its first close. */
@@ -142,6 +145,13 @@ public final class MergerReplicas implements AutoCloseable {
   private void shareTurns() {
     turns.shareAmong(
         (int) running.values().stream().filter(each -> each.replica().state().leads()).count());
+  }
+
+  private boolean hasYetToWrite() {
+    long nowMs = context.clock().nowMs();
+    return running.values().stream()
+        .map(Running::replica)
+        .anyMatch(each -> each.state() == ReplicaState.LEADER && each.isInLongClose(nowMs));
   }
 
   private WindowOffsetLookups edges() {
@@ -247,6 +257,16 @@ public final class MergerReplicas implements AutoCloseable {
   public boolean isInLongClose() {
     long nowMs = context.clock().nowMs();
     return running.values().stream().anyMatch(each -> each.replica().isInLongClose(nowMs));
+  }
+
+  /**
+   * For how long other nodes may still be writing long results, and clients fetching them. It goes
+   * by this node's own shards. This never blocks.
+   */
+  public long longCloseLeftMs() {
+    return running.values().stream().anyMatch(each -> each.replica().hasLongWindows())
+        ? new DeadlineSchedule(context.compiled().job()).longCloseLeftMs(context.clock().nowMs())
+        : 0;
   }
 
   /** As {@link MergerReplica#watchesLeaderUntilMs}, of the first shard. This never blocks. */

@@ -132,13 +132,15 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (!live.get().replicas().publishing().contains(0)) {
       finish();
     }
+    // It fetches every shard's results, so it leaves the brokers to their writers and clients.
+    long closingMs = Math.max(throttle.closingMs(), live.get().replicas().longCloseLeftMs());
     if (throttle.isBurstWorthWaitingFor() || nowMs() < notBeforeMs) {
       if (log != null) {
         log.pause(); // On a slow link, other shards' results would hold up this node's commit.
       }
       WorkerThread.rest(ROUND_MS / 2);
-    } else if (throttle.closingMs() > 0) {
-      WorkerThread.rest(throttle.closingMs());
+    } else if (closingMs > 0) {
+      WorkerThread.rest(closingMs);
     } else {
       try {
         throttle.run(log == null ? this::claim : this::serve);
