@@ -2,7 +2,7 @@
 
 Status: current.
 
-It replaces the runs of [the first design](table-and-runs.md), and the merger's half of [the agreement](main-path.md).
+It replaces the runs of [the first design](table-and-runs.md), and the merger's half of [the agreement](main-path.md). A cell's bytes have since [become smaller](smaller-cells.md).
 
 ## The problem
 
