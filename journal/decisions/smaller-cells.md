@@ -104,7 +104,7 @@ The writer gained 9 ns from a first pass that only looks words up. Its loop that
 | 7, 5, 3, 2, 1, 0.4, as today | 15.6 | About 3.9 | 0.88 |
 | 6, 2, 1, 0.4 | 13.6 | The same | 0.88 |
 | Without 0.4 | 15.3 | About 3.6 | 1.78 |
-| Without 1 | 15.1 | About 3.4, of which 2.6 come 0.4 s before the end | 0.88 |
+| Without 1 | 15.1 | About 3.4, of which 2.5 come 0.4 s before the end | 0.88 |
 
 The middle column counts the partial at 1 s, and is computed from the others. No late tick costs over 3% of the bytes, and each halves what the next one carries. The early ones cost 13%, at a time when nothing waits for the brokers.
 

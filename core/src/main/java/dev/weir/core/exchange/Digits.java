@@ -17,9 +17,9 @@ enum Digits {
         numbers[cell] = digits << Long.numberOfLeadingZeros(marks);
       }
       for (int cell = 0; cell < cells; cell++) {
-        long pairs = (numbers[cell] * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
-        long fours = (pairs * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
-        numbers[cell] = fours * (1 + (10_000L << 32)) >>> 32;
+        long pairs = ((numbers[cell] * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
+        long fours = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
+        numbers[cell] = (fours * (1 + (10_000L << 32))) >>> 32;
       }
     }
 
@@ -27,15 +27,15 @@ enum Digits {
     void join(long[] templates, int cells, long[] numbers) {
       // Each loop divides by multiplying, and is short enough for the compiler to use vectors.
       for (int cell = 0; cell < cells; cell++) {
-        long high = numbers[cell] * 109_951_163 >>> 40;
+        long high = (numbers[cell] * 109_951_163) >>> 40;
         numbers[cell] = (numbers[cell] << 32) + high * (1 - (10_000L << 32));
       }
       for (int cell = 0; cell < cells; cell++) {
-        long high = (numbers[cell] * 10_486 >>> 20) & 0x0000007F0000007FL;
+        long high = ((numbers[cell] * 10_486) >>> 20) & 0x0000007F0000007FL;
         numbers[cell] = (numbers[cell] << 16) + high * (1 - (100 << 16));
       }
       for (int cell = 0; cell < cells; cell++) {
-        long high = (numbers[cell] * 103 >>> 10) & 0x000F000F000F000FL;
+        long high = ((numbers[cell] * 103) >>> 10) & 0x000F000F000F000FL;
         numbers[cell] = (numbers[cell] << 8) + high * (1 - (10 << 8));
       }
       for (int cell = 0; cell < cells; cell++) {
