@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
       FirehoseCommand.RunPump.class,
       FirehoseCommand.RunJudge.class,
       ClientCommand.class,
+      PartialsCommand.class,
       VisitorsCommand.class
     })
 public final class FirehoseCommand {
@@ -131,6 +132,13 @@ public final class FirehoseCommand {
     private int turn;
 
     @Option(
+        names = "--from",
+        paramLabel = "SECONDS",
+        description =
+            "Since the epoch. Judge a load that has ended, from the window that starts then. Times are the brokers' stamps.")
+    private Long from;
+
+    @Option(
         names = "--until",
         paramLabel = "SECONDS",
         description = "Since the epoch. Stop with the window that ends then.")
@@ -148,11 +156,6 @@ public final class FirehoseCommand {
         description = "Read only between closes, and give the brokers' stamps as times.")
     private boolean isUntimed;
 
-    // Shows which step makes a close slow. Off because only Weir's nodes report their steps. See
-    // journal/decisions/rows-to-batches.md.
-    @Option(names = "--timeline", description = "Print the steps of each close at the end.")
-    private boolean hasTimeline;
-
     // Turns a late or incomplete window into a failure. Off because both are allowed, if flagged,
     // under faults; turn it on for a run that has none. No gain was measured; see
     // journal/experiments/testing/firehose.md.
@@ -165,7 +168,9 @@ public final class FirehoseCommand {
     private boolean json;
 
     private ResultJudge.Timing timing() {
-      if (isUntimed) {
+      if (from != null) {
+        return ResultJudge.Timing.AFTERWARDS;
+      } else if (isUntimed) {
         return ResultJudge.Timing.BROKERS_STAMPS;
       }
       return hasOneConsumer
@@ -178,7 +183,14 @@ public final class FirehoseCommand {
       long stopMs = System.currentTimeMillis() + 1000 * seconds;
       List<WindowReport> reports = new ArrayList<>();
       try (ResultJudge judge =
-          new ResultJudge(kafka.connect(), load.topic, jobs, load.pumps, timing(), this::isMine)) {
+          new ResultJudge(
+              kafka.connect(),
+              load.topic,
+              jobs,
+              load.pumps,
+              timing(),
+              from == null ? System.currentTimeMillis() : 1000 * from,
+              this::isMine)) {
         if (!json) {
           out().println(WindowReport.HEADING);
         }
@@ -193,10 +205,6 @@ public final class FirehoseCommand {
         }
         boolean passed = true;
         for (String job : jobs) {
-          if (hasTimeline) {
-            var own = reports.stream().filter(report -> report.job().equals(job)).toList();
-            CloseTimeline.of(kafka.connect(), job, own).forEach(out()::println);
-          }
           passed &= summarise(job, reports, judge.strays(job));
         }
         return passed ? 0 : 1;
