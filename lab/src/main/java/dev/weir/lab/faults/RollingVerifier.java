@@ -29,6 +29,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes the truth and runs {@code replay} a little behind the live window, and deletes the input
@@ -36,6 +38,8 @@ import org.apache.kafka.common.errors.InterruptException;
  * be kept to the end. The exact answers are kept, and every result is audited at the end.
  */
 final class RollingVerifier {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RollingVerifier.class);
 
   /** So long after a window's end, no broker's clock or backlog can add to it. */
   private static final long SETTLED_MS = 10_000;
@@ -212,6 +216,7 @@ final class RollingVerifier {
 
     @Override
     public void impossible(long windowMs, String why) {
+      LOG.warn("The window at {} cannot be replayed: {}", windowMs, why);
       shards.put(windowMs, manifest.shards());
       outcomes.put(
           windowMs,
