@@ -72,3 +72,25 @@ With more than four brokers its transaction log has Kafka's 50 partitions, since
 
 `num.replica.fetchers` is unchanged. With even shards, a follower takes one or two shards' partials from each leader, and each leader has a fetcher already. More would keep an fsync of decisions or results from holding up partials,
 but only where a hash happens to part them. No gain was measured.
+
+## Runs
+
+**No save was timed, so the gains above are computed.** The simulator has no replicas, and cannot lose a log's tail. `LostPartialsIT` does that on real brokers.
+
+Three brokers and two nodes shared four cores of a busy machine, with faults near closes:
+`weir faults --profile BROKERS --only KILL,FREEZE --shards 3 --nodes 2 --scale 0.001 --cpus 0.4 --duration 150`.
+
+| Build, in the order run | Faults that cost at most one window | The worst delay | Replay |
+|---|---|--:|---|
+| New | 7 of 9 | 12.5 s | **1 of 21 windows** |
+| Before | 6 of 8 | 13.9 s | All 20 |
+| New, with later changes of the main line | 7 of 8 | 12.9 s | All 21 |
+
+No run had a wrong or repeated result. In each, the worst delay followed the controller's death 0.12 s after a close. In the first, 8.1 s of it was one claim.
+
+**The first run's replay is unexplained.** From the second window on, which had skipping and a rescue, replay gave no result that could be compared. The harness did not say why, and now logs it.
+That build also had the first version of smaller cells. Two shorter runs of it replayed all their windows.
+
+`weir faults power-cuts --cuts 3` had an exact answer 13 to 19 s after each return of Kafka. Its bills across the first two cuts were refused, and the next ones were right. It was stopped before the third's bills and its verdict.
+
+Not tried: brokers in racks, and a cluster of three that refuses the topic.
