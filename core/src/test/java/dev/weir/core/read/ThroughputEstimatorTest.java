@@ -40,9 +40,8 @@ class ThroughputEstimatorTest {
   }
 
   @Test
-  void aCpuThatSlowsStopsSamplingForOneTick() {
+  void aCpuThatSlowsDuringTheTrialStopsSamplingForOneTick() {
     readExactly(1000, 1);
-    sample(1500, 10);
     sample(500, 10);
     assertThat(throughput.gainsBySampling()).isFalse();
 
