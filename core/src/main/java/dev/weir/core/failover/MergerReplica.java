@@ -17,6 +17,7 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.UnreadablePartialException;
+import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.EnumSet;
@@ -289,12 +290,13 @@ public final class MergerReplica {
   /**
    * A standby serializes the result too, so that it is ready to take over and its code is compiled.
    * But a long one would take the CPU from the shards that its node leads, just when they need it.
-   * So it drafts that only while it waits to be sure that the leader is dead.
+   * So it drafts that only while it waits to be sure that the leader is dead, and only once those
+   * shards have written theirs. Slow brokers put a live leader in doubt too.
    */
   private void standBy(long windowMs, boolean mayClaim, long nowMs) {
     if (!merger.hasLongWindows()) {
       publisher.render(merger.draft(windowMs));
-    } else if (detector.leaderIsInDoubt()) {
+    } else if (detector.leaderIsInDoubt() && log.hasCpuToSpare()) {
       merger.draft(windowMs);
     }
     if (mayClaim
@@ -478,11 +480,10 @@ public final class MergerReplica {
 
   /** Whether it has yet to publish a long window that could still be on time. */
   public boolean isInLongClose(long nowMs) {
-    long longestMs = Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2);
     return hasLongWindows
         && state().leads()
         && owedSinceMs <= nowMs
-        && nowMs - schedule.windowOf(nowMs) < longestMs;
+        && schedule.longCloseLeftMs(nowMs) > 0;
   }
 
   public ReplicaState state() {
@@ -610,6 +611,11 @@ public final class MergerReplica {
     @Override
     public void recounted(LargestEventsReport recount) {
       merger.hear(recount);
+    }
+
+    @Override
+    public void lossNoted(LossNote note) {
+      merger.hearOfLoss(note);
     }
 
     @Override

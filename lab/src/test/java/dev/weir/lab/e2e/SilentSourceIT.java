@@ -145,8 +145,14 @@ class SilentSourceIT {
 
       hasEvents.set(false);
       await().atMost(Site.PATIENCE).until(() -> awaitTotals(first, "world").contains(BOTH));
-      assertThat(site.status().lines().toString())
-          .contains(eu + ", the topic of source eu", asia + ", the topic of source asia");
+      // The command dates the last event only to its window, so it may say so a window later.
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(site.status().lines().toString())
+                      .contains(
+                          eu + ", the topic of source eu", asia + ", the topic of source asia"));
       assertThat(sending.isDone()).as("the producers have failed").isFalse();
 
       hasEvents.set(true);
@@ -156,6 +162,55 @@ class SilentSourceIT {
     } finally {
       sender.shutdownNow();
     }
+  }
+
+  /** The events stop early in a window, so on all but a slow machine no cut dates the last. */
+  @Test
+  void aNewGatewayAndTheStatusKnowOfASilenceThatBeganInALongWindow() throws Exception {
+    String job =
+        """
+        topic: impressions
+        each: item
+        max_items: 5
+        max_silence: 8s
+        fields: {c: {type: text}}
+        queries:
+          world:
+            sql: SELECT COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '40' SECOND)
+        """;
+    AtomicBoolean hasEvents = new AtomicBoolean(true);
+    var sender = Executors.newSingleThreadScheduledExecutor();
+    try (Site site = new Site(folder, "30s", job);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      Runnable send =
+          () -> {
+            String items = hasEvents.get() ? "[{\"c\":\"a\"}]" : "[]";
+            var unusedAck = producer.send(new ProducerRecord<>(site.input(), items));
+          };
+      var unused = sender.scheduleWithFixedDelay(send, 0, 100, TimeUnit.MILLISECONDS);
+      int first = FreePorts.free();
+      site.startNodeOn(first);
+      await().atMost(Site.PATIENCE).until(() -> !isSilent(first));
+      hasEvents.set(false);
+      await().atMost(Site.PATIENCE).until(() -> isSilent(first));
+
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> site.status().lines().toString().contains("nothing is being written"));
+      int second = FreePorts.free();
+      site.startNodeOn(second, "--roles", "gateway");
+      assertThat(isSilent(second)).isTrue();
+
+      hasEvents.set(true);
+      await().atMost(Site.PATIENCE).until(() -> !isSilent(second));
+    } finally {
+      sender.shutdownNow();
+    }
+  }
+
+  private boolean isSilent(int port) {
+    return awaitTotals(port, "world").contains("\"stale_sources\":[\"");
   }
 
   /** The first that a gateway gives. */
