@@ -10,6 +10,9 @@ import java.util.Set;
 /**
  * Chooses which replica of each shard should lead it, so that no node leads more than it must. A
  * close ends with the node that has most to write. See {@link LeaderShare} for the handover.
+ *
+ * <p>A node's shards have their standbys on different nodes where the seats allow it, so that no
+ * one node gets them all when it dies or slows down.
  */
 public final class EvenLeaders {
 
@@ -35,7 +38,51 @@ public final class EvenLeaders {
         most++;
       }
     }
+    choice.spreadStandbys();
     return List.copyOf(choice.leaders);
+  }
+
+  /** Shards change hands only around a cycle of nodes, so each node leads as many as before. */
+  private void spreadStandbys() {
+    for (boolean isBetter = true; isBetter; ) {
+      isBetter = false;
+      for (int shard = 0; shard < leaders.size(); shard++) {
+        String leader = leaders.get(shard);
+        String standby = standbyOf(shard);
+        if (surplus(leader, standby) > 1 && passOn(standby, leader, new HashSet<>())) {
+          isBetter = give(shard, standby);
+        }
+      }
+    }
+  }
+
+  /** Has each node along a path give a shard to the next, unless that leaves a pair less even. */
+  private boolean passOn(String from, String to, Set<String> tried) {
+    tried.add(from);
+    for (int shard : List.copyOf(led.get(from))) {
+      String next = standbyOf(shard);
+      if (!tried.contains(next)
+          && surplus(from, next) > 0
+          && (next.equals(to) || passOn(next, to, tried))) {
+        return give(shard, next);
+      }
+    }
+    return false;
+  }
+
+  /** Of the shards that two nodes share, how many more the first leads. */
+  private long surplus(String node, String partner) {
+    return node.equals(partner) ? 0 : ledWith(node, partner) - ledWith(partner, node);
+  }
+
+  private long ledWith(String leader, String standby) {
+    return led.get(leader).stream().filter(shard -> standbyOf(shard).equals(standby)).count();
+  }
+
+  /** Its leader, if it has no other replica. */
+  private String standbyOf(int shard) {
+    String leader = leaders.get(shard);
+    return replicas.get(shard).stream().filter(n -> !n.equals(leader)).findFirst().orElse(leader);
   }
 
   /** An augmenting path, as in bipartite matching: a full node may pass one of its shards on. */

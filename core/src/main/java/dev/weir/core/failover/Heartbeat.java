@@ -18,9 +18,22 @@ import java.util.TreeMap;
  *
  * @param edges by window and partition, what the input's leaders have told a standby. The publisher
  *     may be cut off from some of them. Only confirmed edges are sent.
+ * @param lastClose from a standby, how its node closed the shards that it leads
  */
 public record Heartbeat(
-    String node, Set<Sign> signs, long sentMs, Map<Long, Map<Integer, LeaderWindowOffsets>> edges) {
+    String node,
+    Set<Sign> signs,
+    long sentMs,
+    Map<Long, Map<Integer, LeaderWindowOffsets>> edges,
+    Optional<NodeClose> lastClose) {
+
+  /**
+   * A node's commits of one window.
+   *
+   * @param endMs when the window ended
+   * @param lastCommitMs how long after that the last of its shards was committed
+   */
+  public record NodeClose(long endMs, int shards, long lastCommitMs) {}
 
   /** What a replica says of itself. A standby says none of these. */
   public enum Sign {
@@ -31,7 +44,9 @@ public record Heartbeat(
     /** It sends them often before a close too, since a long window has no time for a takeover. */
     IS_ALERT_EARLY(4),
     /** It is at work on a claim or a result, or its commit has yet to show in the ledger. */
-    IS_BUSY(8);
+    IS_BUSY(8),
+    /** Its node is much slower than the standby's, which should claim the shard. */
+    OFFERS_LEAD(16);
 
     private final int bit;
 
@@ -42,6 +57,9 @@ public record Heartbeat(
 
   private static final int VERSION = 1;
 
+  /** A bit beside those of the signs. */
+  private static final int HAS_LAST_CLOSE = 32;
+
   private static final long PERIOD_MS = 100;
   private static final long PERIOD_WHEN_LATE_MS = 500;
   private static final long PERIOD_WHEN_IDLE_MS = 1000;
@@ -49,6 +67,15 @@ public record Heartbeat(
   /** One that passes nothing on. */
   public Heartbeat(String node, boolean leading, long sentMs) {
     this(node, leading ? Set.of(Sign.LEADS) : Set.of(), sentMs, Map.of());
+  }
+
+  /** One that says nothing of its node's last close. */
+  public Heartbeat(
+      String node,
+      Set<Sign> signs,
+      long sentMs,
+      Map<Long, Map<Integer, LeaderWindowOffsets>> edges) {
+    this(node, signs, sentMs, edges, Optional.empty());
   }
 
   public boolean leading() {
@@ -74,7 +101,10 @@ public record Heartbeat(
 
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8));
-    out.number(signs.stream().mapToInt(sign -> sign.bit).sum()).number(sentMs);
+    int bits = signs.stream().mapToInt(sign -> sign.bit).sum();
+    out.number(lastClose.isPresent() ? bits | HAS_LAST_CLOSE : bits).number(sentMs);
+    lastClose.ifPresent(
+        close -> out.number(close.endMs()).number(close.shards()).number(close.lastCommitMs()));
     for (var window : edges.entrySet()) {
       for (var told : window.getValue().entrySet()) {
         if (told.getValue().isConfirmed()) {
@@ -95,7 +125,12 @@ public record Heartbeat(
     long bits = in.number();
     Set<Sign> signs = EnumSet.allOf(Sign.class);
     signs.removeIf(sign -> (bits & sign.bit) == 0);
-    Heartbeat heartbeat = new Heartbeat(node, signs, in.number(), new TreeMap<>());
+    long sentMs = in.number();
+    Optional<NodeClose> lastClose =
+        (bits & HAS_LAST_CLOSE) == 0
+            ? Optional.empty()
+            : Optional.of(new NodeClose(in.number(), in.integer(), in.number()));
+    Heartbeat heartbeat = new Heartbeat(node, signs, sentMs, new TreeMap<>(), lastClose);
     while (in.remaining() > Integer.BYTES) {
       heartbeat
           .edges

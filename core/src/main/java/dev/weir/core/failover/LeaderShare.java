@@ -2,6 +2,7 @@ package dev.weir.core.failover;
 
 import dev.weir.core.job.DeadlineSchedule;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Spreads the leaders of a job with many groups over its nodes. Otherwise the first node to start,
@@ -10,17 +11,29 @@ import java.util.List;
  * <p>Of a shard's two replicas, one is {@linkplain EvenLeaders preferred}. It claims the shard
  * between two closes, and only once for each partner until it has published, so that a node which
  * cannot does not keep taking over.
+ *
+ * <p>A leader whose node is {@linkplain SlowNodeDetector much slower} than the standby's offers it
+ * the shard, in its heartbeats. The standby then claims in the same way.
  */
 final class LeaderShare {
 
   private final int shard;
   private final DeadlineSchedule schedule;
   private volatile boolean isPreferred;
+  private volatile SlowNodeDetector slowness;
+  private volatile long offersUntilMs;
+  private boolean isOffered;
   private List<String> claimedAmong = List.of();
 
   LeaderShare(int shard, DeadlineSchedule schedule) {
     this.shard = shard;
     this.schedule = schedule;
+    slowness = new SlowNodeDetector(schedule, () -> false);
+  }
+
+  /** Has it judge its node by all of the node's shards. For any thread. */
+  void judgeBy(SlowNodeDetector ofItsNode) {
+    slowness = ofItsNode;
   }
 
   /** For any thread. */
@@ -28,9 +41,37 @@ final class LeaderShare {
     isPreferred = thisReplica;
   }
 
-  /** Its replica has published, and so may take the shard back if a pause loses it. */
-  void published() {
+  /**
+   * Its replica has published the window that ended at a time, and so may take the shard back if a
+   * pause loses it.
+   */
+  void published(long endMs, long nowMs) {
     claimedAmong = List.of();
+    slowness.committed(endMs, nowMs);
+  }
+
+  /** Takes a heartbeat of the other replica. */
+  void hear(Heartbeat partner, boolean leadsLongWindows, long nowMs) {
+    isOffered = partner.signs().contains(Heartbeat.Sign.OFFERS_LEAD);
+    if (partner.leading()) {
+      offersUntilMs = 0;
+    } else if (leadsLongWindows
+        && shard != 0
+        && partner.lastClose().isPresent()
+        && slowness.shouldOffer(partner.node(), partner.lastClose().get(), nowMs)) {
+      // Between short windows, the standby may hear of it too late for this turn.
+      offersUntilMs = schedule.windowOf(nowMs) + 2 * schedule.windowLengthMs();
+    }
+  }
+
+  /** For any thread. */
+  boolean offersLead(long nowMs) {
+    return nowMs < offersUntilMs;
+  }
+
+  /** As {@link SlowNodeDetector#lastClose}. For any thread. */
+  Optional<Heartbeat.NodeClose> lastClose(long nowMs) {
+    return slowness.lastClose(nowMs);
   }
 
   /**
@@ -49,7 +90,8 @@ final class LeaderShare {
       return false;
     }
     List<String> sorted = replicas.stream().sorted().toList();
-    if (!isPreferred || sorted.equals(claimedAmong)) {
+    boolean shouldLead = isOffered || (isPreferred && !slowness.isResting(nowMs));
+    if (!shouldLead || sorted.equals(claimedAmong)) {
       return false;
     }
     claimedAmong = sorted;

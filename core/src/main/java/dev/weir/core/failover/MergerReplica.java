@@ -454,6 +454,11 @@ public final class MergerReplica {
     share.prefer(isPreferred);
   }
 
+  /** Gives it the detector that all of its node's replicas share. */
+  public void judgeNodeBy(SlowNodeDetector slowness) {
+    share.judgeBy(slowness);
+  }
+
   /** As {@link Merger#tailStrata}, when the last window was published. */
   public int tailStrata() {
     return tailStrata;
@@ -480,10 +485,12 @@ public final class MergerReplica {
 
   /** Whether it has yet to publish a long window that could still be on time. */
   public boolean isInLongClose(long nowMs) {
-    return hasLongWindows
-        && state().leads()
-        && owedSinceMs <= nowMs
-        && schedule.longCloseLeftMs(nowMs) > 0;
+    return hasLongWindows && isClosing(nowMs) && schedule.longCloseLeftMs(nowMs) > 0;
+  }
+
+  /** Whether it leads, and has yet to publish a window that has ended. */
+  public boolean isClosing(long nowMs) {
+    return state().leads() && owedSinceMs <= nowMs;
   }
 
   public ReplicaState state() {
@@ -497,7 +504,7 @@ public final class MergerReplica {
   /** What to write among the shard's partials now. */
   public Heartbeat heartbeat(long nowMs) {
     if (!state().leads()) {
-      return new Heartbeat(setup.node(), Set.of(), nowMs, edgesToRelay);
+      return new Heartbeat(setup.node(), Set.of(), nowMs, edgesToRelay, share.lastClose(nowMs));
     }
     Set<Sign> signs = EnumSet.allOf(Sign.class);
     signs.removeIf(
@@ -507,6 +514,7 @@ public final class MergerReplica {
               case STAYS_ALERT -> composes;
               case IS_ALERT_EARLY -> mayHaveLongWindows();
               case IS_BUSY -> isRecent(busySinceMs, nowMs) || isRecent(unseenCommitMs, nowMs);
+              case OFFERS_LEAD -> share.offersLead(nowMs);
             });
     return new Heartbeat(setup.node(), signs, nowMs, Map.of());
   }
@@ -560,7 +568,7 @@ public final class MergerReplica {
 
     @Override
     public void committed() {
-      share.published();
+      share.published(owedSinceMs, log.nowMs());
       unseenCommitMs = log.nowMs();
       settle(publisher.committed());
     }
@@ -599,6 +607,9 @@ public final class MergerReplica {
     public void heartbeat(Heartbeat heartbeat) {
       if (heartbeat.leading() && !heartbeat.node().equals(setup.node())) {
         rivalSigns = heartbeat.signs();
+      }
+      if (!heartbeat.node().equals(setup.node())) {
+        share.hear(heartbeat, state() == LEADER && hasLongWindows, log.nowMs());
       }
       long sentMs = heartbeat.sentMs();
       boolean isWatched =

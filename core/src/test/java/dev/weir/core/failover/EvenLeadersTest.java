@@ -28,6 +28,24 @@ class EvenLeadersTest {
   }
 
   @Test
+  void twoNodesThatShareTwoShardsLeadOneEach() {
+    Random random = new Random(1);
+    for (int run = 0; run < 200; run++) {
+      List<List<String>> replicas =
+          new ArrayList<>(
+              IntStream.range(0, 16)
+                  .mapToObj(n -> List.of("n" + n % 8, "n" + (n + 1) % 8))
+                  .toList());
+      Collections.shuffle(replicas, random);
+
+      List<String> leaders = EvenLeaders.among(replicas);
+
+      assertThat(IntStream.range(0, 16).mapToObj(n -> leaders.get(n) + replicas.get(n)))
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void theOrderOfReplicasChangesNothingAndAShardWithoutAnyHasNoLeader() {
     assertThat(EvenLeaders.among(List.of(List.of("b", "a"), List.of(), List.of("a", "b"))))
         .isEqualTo(EvenLeaders.among(List.of(List.of("a", "b"), List.of(), List.of("b", "a"))))

@@ -43,7 +43,7 @@ class LeaderShareTest {
   @Test
   void itTakesTheShardBackIfItHasPublishedSince() {
     assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
-    preferred.published();
+    preferred.published(window(1), QUIET_MS);
     assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
   }
 

@@ -4,12 +4,14 @@ import static dev.weir.core.Toy.window;
 import static dev.weir.core.failover.Heartbeat.Sign.IS_ALERT_EARLY;
 import static dev.weir.core.failover.Heartbeat.Sign.IS_BUSY;
 import static dev.weir.core.failover.Heartbeat.Sign.LEADS;
+import static dev.weir.core.failover.Heartbeat.Sign.OFFERS_LEAD;
 import static dev.weir.core.failover.Heartbeat.Sign.STAYS_ALERT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.merge.LargeWindow;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
@@ -379,6 +381,47 @@ class MergerReplicaTest {
         hear(Heartbeat.parse(sent).orElseThrow());
       }
     }
+  }
+
+  @Test
+  void aLeaderOnASlowNodeOffersItsShardAfterThreeCloses() {
+    LargeWindow large = LargeWindow.read();
+    replica = replica(large.compiled(), new Merger.Settings(1, false, 1 << 16, Integer.MAX_VALUE));
+    var slowness = new SlowNodeDetector(new DeadlineSchedule(large.compiled().job()), () -> false);
+    replica.judgeNodeBy(slowness);
+    runUntil(-1000);
+    List<Boolean> offers = new ArrayList<>();
+    for (int n = 0; n < 3; n++) {
+      int number = n;
+      var span = new OffsetSpan(0, 60_000L * n, 60_000L * (n + 1), true, true, false);
+      var header = new Partial.Header(n, 1, window(n), List.of(span));
+      Partial partial = large.partials().get(0).withHeader(header, List.of());
+      clockMs = n * Toy.WINDOW_MS + 1000;
+      slowness.committed(window(n + 1), log.nowMs()); // Another shard of its node.
+      log.unread.add(to -> to.partial(Optional.of(partial), number));
+      log.poll(0, log.listener);
+      runUntil(clockMs + 1000);
+      var quick = new Heartbeat.NodeClose(window(n + 1), 2, 400);
+      hear(new Heartbeat("other", Set.of(), log.nowMs(), Map.of(), Optional.of(quick)));
+      runUntil(clockMs + 100);
+      offers.add(replica.heartbeat(log.nowMs()).signs().contains(OFFERS_LEAD));
+    }
+
+    assertThat(offers).containsExactly(false, false, true);
+  }
+
+  @Test
+  void aStandbyThatIsOfferedTheShardClaimsItBetweenCloses() {
+    replica = replica(Toy.COMPILED, new Merger.Settings(1, false, 16, 1 << 20));
+    replica.expectLongWindows();
+    runUntil(-1000);
+    log.claim("other");
+    log.unread.add(listener -> listener.published(PublicationLedger.startingAt(window(1))));
+    beatUntil(1900, Set.of(LEADS, OFFERS_LEAD));
+    assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
+
+    runUntil(3000);
+    assertThat(replica.state()).isEqualTo(ReplicaState.LEADER);
   }
 
   @Test

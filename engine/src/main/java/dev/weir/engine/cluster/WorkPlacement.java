@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
  *
  * <p>Partitions are first split between zones ({@link ZoneSplit}), then balanced within each, and
  * then swapped so that each reader has few brokers ({@link BrokerGathering}). A shard's two
- * replicas are in different zones, if mergers are.
+ * replicas are in different zones, if mergers are. Two mergers share few shards, so that one's
+ * death is borne by several.
  */
 public final class WorkPlacement {
 
@@ -138,6 +139,10 @@ public final class WorkPlacement {
 
     boolean sharesZoneWith(Holder other) {
       return !member.zone().isEmpty() && member.zone().equals(other.member.zone());
+    }
+
+    long shardsSharedWith(List<Holder> others) {
+      return others.stream().flatMap(each -> each.shards.stream()).filter(shards::contains).count();
     }
 
     /** How busy a node is, for placing merger replicas. Nodes without partitions get them first. */
@@ -329,29 +334,49 @@ public final class WorkPlacement {
         }
       }
     }
+    // Only one of a shard's replicas moves at a time, so that the other is always ready to publish.
+    List<Integer> movable = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
       List<Holder> replicaHolders = seats.get(shard);
-      boolean whole = replicaHolders.size() == REPLICAS_PER_SHARD;
+      if (replicaHolders.size() == REPLICAS_PER_SHARD && mergers.size() > REPLICAS_PER_SHARD) {
+        movable.add(shard);
+      }
       while (replicaHolders.size() < Math.min(REPLICAS_PER_SHARD, mergers.size())) {
         seat(shard, leastCrowded(mergers, replicaHolders, replicaHolders));
       }
-      // Only one of a shard's replicas moves at a time, so that the other is always ready to
-      // publish.
-      if (whole && mergers.size() > REPLICAS_PER_SHARD) {
-        Holder busiest =
-            Collections.max(
-                replicaHolders, Comparator.comparingDouble(Holder::replicaPlacementCost));
-        Holder staying = replicaHolders.get(1 - replicaHolders.indexOf(busiest));
-        Holder freest = leastCrowded(mergers, replicaHolders, List.of(staying));
-        if (busiest.sharesZoneWith(staying) == freest.sharesZoneWith(staying)
-            ? busiest.replicaPlacementCost() - freest.replicaPlacementCost() > 1.5
-            : busiest.sharesZoneWith(staying)) {
-          replicaHolders.remove(busiest);
-          busiest.shards.remove(Integer.valueOf(shard));
-          seat(shard, freest);
+    }
+    // Moves that pair a node with a new partner come first.
+    for (int mostShared : List.of(0, 1, shards)) {
+      for (Integer shard : List.copyOf(movable)) {
+        if (movesAReplica(shard, mergers, mostShared)) {
+          movable.remove(shard);
         }
       }
     }
+  }
+
+  /**
+   * Moves one of a shard's replicas, if that parts their zones or relieves a crowded node.
+   *
+   * @param mostShared how many shards the new pair of nodes may have in common already
+   */
+  private boolean movesAReplica(int shard, List<Holder> mergers, int mostShared) {
+    List<Holder> replicaHolders = seats.get(shard);
+    Holder busiest =
+        Collections.max(replicaHolders, Comparator.comparingDouble(Holder::replicaPlacementCost));
+    Holder staying = replicaHolders.get(1 - replicaHolders.indexOf(busiest));
+    Holder freest = leastCrowded(mergers, replicaHolders, List.of(staying));
+    boolean isBetter =
+        busiest.sharesZoneWith(staying) == freest.sharesZoneWith(staying)
+            ? busiest.replicaPlacementCost() - freest.replicaPlacementCost() > 1.5
+            : busiest.sharesZoneWith(staying);
+    if (!isBetter || freest.shardsSharedWith(List.of(staying)) > mostShared) {
+      return false;
+    }
+    replicaHolders.remove(busiest);
+    busiest.shards.remove(Integer.valueOf(shard));
+    seat(shard, freest);
+    return true;
   }
 
   private static Holder leastCrowded(
@@ -361,6 +386,7 @@ public final class WorkPlacement {
         .min(
             Comparator.comparing((Holder m) -> apartFrom.stream().anyMatch(m::sharesZoneWith))
                 .thenComparingDouble(Holder::replicaPlacementCost)
+                .thenComparingLong(m -> m.shardsSharedWith(apartFrom))
                 .thenComparingDouble(m -> m.utilization))
         .orElseThrow();
   }

@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.failover.ReplicaState;
+import dev.weir.core.failover.SlowNodeDetector;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
@@ -35,6 +36,7 @@ public final class MergerReplicas implements AutoCloseable {
   private final MergerMetrics metrics;
   private final long startedMs;
   private final ClosingTurns turns;
+  private final SlowNodeDetector slowness;
   private final Map<Integer, Running> running = new ConcurrentSkipListMap<>();
 
   // Started with the first shard, since a node may never have one.
@@ -58,6 +60,8 @@ public final class MergerReplicas implements AutoCloseable {
             Runtime.getRuntime().availableProcessors(),
             context.compiled().job().deadlineMs() / 5,
             this::hasYetToWrite);
+    slowness =
+        new SlowNodeDetector(new DeadlineSchedule(context.compiled().job()), this::isClosing);
   }
 
   /** For a node that reads nothing, and so has CPU to spare until its first close. */
@@ -134,6 +138,7 @@ public final class MergerReplicas implements AutoCloseable {
     var log = new KafkaShardLog(context, shard, edges(), losses(), transactions(), turns, restores);
     var task =
         new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes(), this::shareTurns);
+    task.replica().judgeNodeBy(slowness);
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
         task.replica(),
@@ -145,6 +150,11 @@ public final class MergerReplicas implements AutoCloseable {
   private void shareTurns() {
     turns.shareAmong(
         (int) running.values().stream().filter(each -> each.replica().state().leads()).count());
+  }
+
+  private boolean isClosing() {
+    long nowMs = context.clock().nowMs();
+    return running.values().stream().anyMatch(each -> each.replica().isClosing(nowMs));
   }
 
   private boolean hasYetToWrite() {

@@ -15,6 +15,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkPlacementTest {
 
@@ -179,6 +181,24 @@ class WorkPlacementTest {
     assertThat(shares.values())
         .allMatch(share -> share.leads().size() == 3)
         .allMatch(share -> share.seats().keySet().containsAll(share.leads()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 8})
+  void theShardsThatAMergerLeadsHaveTheirStandbysOnDifferentNodes(int joiningAtOnce) {
+    shards = 24;
+    for (int nodes = joiningAtOnce; nodes <= 8; nodes += joiningAtOnce) {
+      join(nodes);
+      place();
+    }
+    place();
+
+    assertThat(shares.values())
+        .allSatisfy(
+            share ->
+                assertThat(share.leads().stream().map(n -> Set.copyOf(share.seats().get(n))))
+                    .hasSize(3)
+                    .doesNotHaveDuplicates());
   }
 
   @Test
