@@ -14,7 +14,8 @@ public final class FailureDetector {
   /** Allows the leader a pause of 0.4 s, and still claims long before the cutoff. */
   private static final int UNANSWERED_HEARTBEATS = 5;
 
-  private static final int UNANSWERED_FOR_DOUBT = 2;
+  /** Both replicas beat at the same moments, so two of a standby's often come in a row. */
+  private static final int UNANSWERED_FOR_DOUBT = 3;
 
   /** Behind a slow broker, a commit shows in the ledger this long after its leader fell idle. */
   private static final long LONGEST_COMMIT_LAG_MS = 1000;

@@ -290,13 +290,12 @@ public final class MergerReplica {
   /**
    * A standby serializes the result too, so that it is ready to take over and its code is compiled.
    * But a long one would take the CPU from the shards that its node leads, just when they need it.
-   * So it drafts that only while it waits to be sure that the leader is dead, and only once those
-   * shards have written theirs. Slow brokers put a live leader in doubt too.
+   * So it drafts that only while it waits to be sure that the leader is dead.
    */
   private void standBy(long windowMs, boolean mayClaim, long nowMs) {
     if (!merger.hasLongWindows()) {
       publisher.render(merger.draft(windowMs));
-    } else if (detector.leaderIsInDoubt() && log.hasCpuToSpare()) {
+    } else if (detector.leaderIsInDoubt()) {
       merger.draft(windowMs);
     }
     if (mayClaim

@@ -113,11 +113,6 @@ public interface ShardLog extends FencedLog {
     closing.run();
   }
 
-  /** False while the node has a long window to draft or to write, of a shard that it leads. */
-  default boolean hasCpuToSpare() {
-    return true;
-  }
-
   /** Serializes a result ahead of {@link #write}. Doing so again for the same decision is free. */
   void render(Result result, MergeDecision decision);
 

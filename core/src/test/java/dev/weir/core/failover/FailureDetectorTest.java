@@ -33,6 +33,18 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aLeaderIsInDoubtOnlyOnceItHasMissedAHeartbeatInWhateverOrderTheyLand() {
+    hear("leader", true, CLOSE_MS);
+    hear("standby", false, CLOSE_MS);
+    hear("standby", false, CLOSE_MS + 100);
+    assertThat(detector.leaderIsInDoubt()).isFalse();
+
+    hear("standby", false, CLOSE_MS + 200);
+    assertThat(detector.leaderIsInDoubt()).isTrue();
+    assertThat(detector.leaderIsSilent()).isFalse();
+  }
+
+  @Test
   void aStandbyThatWasPausedItselfDoesNotBlameTheLeader() {
     hear("standby", false, CLOSE_MS + 100);
     hear("standby", false, CLOSE_MS + 9000);

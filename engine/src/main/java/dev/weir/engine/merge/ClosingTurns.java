@@ -4,7 +4,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Lets only about as many of a node's shards close a long window at once as it has cores. The last
@@ -17,15 +16,9 @@ final class ClosingTurns {
   private int atOnce;
   private final Set<Thread> holders = ConcurrentHashMap.newKeySet();
   private final long longestWaitMs;
-  private final BooleanSupplier isAnyToCome;
 
-  /**
-   * A shard goes ahead after the longest wait, since the others may be waiting for a broker.
-   *
-   * @param isAnyToCome whether a shard has yet to begin writing the window that has just ended
-   */
-  ClosingTurns(int cores, long longestWaitMs, BooleanSupplier isAnyToCome) {
-    this.isAnyToCome = isAnyToCome;
+  /** A shard goes ahead after the longest wait, since the others may be waiting for a broker. */
+  ClosingTurns(int cores, long longestWaitMs) {
     turns = new Turns(cores);
     this.cores = atOnce = cores;
     this.longestWaitMs = longestWaitMs;
@@ -57,11 +50,6 @@ final class ClosingTurns {
   /** Ends this thread's turn, if it has one, since it has only to wait for a broker now. */
   void leave() {
     turns.release(holders.remove(Thread.currentThread()) ? 1 : 0);
-  }
-
-  /** Whether no shard has a turn, or will soon want one. */
-  boolean areOver() {
-    return holders.isEmpty() && !isAnyToCome.getAsBoolean();
   }
 
   private boolean awaitTurn() {

@@ -357,11 +357,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  public boolean hasCpuToSpare() {
-    return turns.areOver();
-  }
-
-  @Override
   public void render(Result result, MergeDecision decision) {
     if (rendered == null || !rendered.decision().equals(decision)) {
       rendered = null; // The heap has no room for two.

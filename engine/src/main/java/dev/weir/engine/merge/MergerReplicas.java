@@ -1,7 +1,6 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
-import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Sources;
 import dev.weir.core.loss.InputDoubt;
@@ -55,9 +54,7 @@ public final class MergerReplicas implements AutoCloseable {
     startedMs = context.clock().nowMs();
     turns =
         new ClosingTurns(
-            Runtime.getRuntime().availableProcessors(),
-            context.compiled().job().deadlineMs() / 5,
-            this::hasYetToWrite);
+            Runtime.getRuntime().availableProcessors(), context.compiled().job().deadlineMs() / 5);
   }
 
   /** For a node that reads nothing, and so has CPU to spare until its first close. */
@@ -145,13 +142,6 @@ public final class MergerReplicas implements AutoCloseable {
   private void shareTurns() {
     turns.shareAmong(
         (int) running.values().stream().filter(each -> each.replica().state().leads()).count());
-  }
-
-  private boolean hasYetToWrite() {
-    long nowMs = context.clock().nowMs();
-    return running.values().stream()
-        .map(Running::replica)
-        .anyMatch(each -> each.state() == ReplicaState.LEADER && each.isInLongClose(nowMs));
   }
 
   private WindowOffsetLookups edges() {

@@ -16,7 +16,7 @@ class ClosingTurnsTest {
 
   @Test
   void aShardWaitsForTheCoreThatAnotherHas() throws InterruptedException {
-    var turns = new ClosingTurns(1, FOR_EVER_MS, () -> false);
+    var turns = new ClosingTurns(1, FOR_EVER_MS);
     List<String> closed = new CopyOnWriteArrayList<>();
     Thread second = new Thread(() -> turns.run(() -> closed.add("second")));
 
@@ -35,7 +35,7 @@ class ClosingTurnsTest {
 
   @Test
   void aShardThatIsStuckHoldsNoOtherUpForLong() {
-    var turns = new ClosingTurns(1, 10, () -> false);
+    var turns = new ClosingTurns(1, 10);
     List<String> closed = new ArrayList<>();
 
     turns.run(() -> turns.run(() -> closed.add("other")));
@@ -45,7 +45,7 @@ class ClosingTurnsTest {
 
   @Test
   void threeShardsOnTwoCoresCloseTogether() {
-    var turns = new ClosingTurns(2, FOR_EVER_MS, () -> false);
+    var turns = new ClosingTurns(2, FOR_EVER_MS);
     turns.shareAmong(3);
     List<String> closed = new ArrayList<>();
 
@@ -55,25 +55,8 @@ class ClosingTurnsTest {
   }
 
   @Test
-  void theyAreOverOnlyOnceTheLastShardHasOnlyToWaitForItsBroker() {
-    boolean[] isAnyToCome = {true};
-    var turns = new ClosingTurns(2, FOR_EVER_MS, () -> isAnyToCome[0]);
-    List<Boolean> areOver = new ArrayList<>(List.of(turns.areOver()));
-
-    turns.run(
-        () -> {
-          isAnyToCome[0] = false;
-          areOver.add(turns.areOver());
-          turns.leave();
-          areOver.add(turns.areOver());
-        });
-
-    assertThat(areOver).containsExactly(false, false, true);
-  }
-
-  @Test
   void aShardThatFailsGivesItsTurnBack() {
-    var turns = new ClosingTurns(1, FOR_EVER_MS, () -> false);
+    var turns = new ClosingTurns(1, FOR_EVER_MS);
     List<String> closed = new ArrayList<>();
 
     assertThatThrownBy(() -> turns.run(() -> closed.remove(0)))
