@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +21,9 @@ import java.util.stream.IntStream;
  * stays within 1.5% of the mean. A swap is free if no more partitions change hands than would
  * anyway. Others are made only for a <i>crowded</i> reader, which has over twice the brokers that
  * it should. See journal/decisions/a-thousand-nodes.md.
+ *
+ * <p>Further swaps then even a reader's partitions out over its homes, since one connection carries
+ * all that it takes from a broker. See journal/decisions/even-links.md.
  */
 final class BrokerGathering {
 
@@ -52,6 +57,20 @@ final class BrokerGathering {
     double load;
     double leastLoad;
     double mostLoad;
+
+    int ledBy(int broker) {
+      return brokers.getOrDefault(broker, 0);
+    }
+
+    /** The most of its partitions that one broker need lead. */
+    int fairCount() {
+      return (partitions.size() + homes.cardinality() - 1) / Math.max(1, homes.cardinality());
+    }
+
+    /** Whether a broker leads so many of its partitions that a stray, or a move, costs less. */
+    boolean leansOn(int broker) {
+      return ledBy(broker) > 2 * fairCount();
+    }
   }
 
   private final double[] loads;
@@ -121,8 +140,41 @@ final class BrokerGathering {
    */
   void gather(boolean mayUnsettle) {
     if (ledBy.size() <= FEW_BROKERS) {
-      return;
+      Arrays.stream(readers).forEach(reader -> reader.homes.set(0, ledBy.size()));
+    } else {
+      sendStraysHome(mayUnsettle);
     }
+    for (int pass = 0; pass < PASSES; pass++) {
+      Arrays.stream(readers).forEach(reader -> evenOut(reader, mayUnsettle));
+    }
+  }
+
+  private void evenOut(Reader reader, boolean mayUnsettle) {
+    int fair = reader.fairCount();
+    for (int partition : List.copyOf(reader.partitions)) {
+      if (reader.ledBy(brokerOf[partition]) > fair && readers[readerOf[partition]] == reader) {
+        boolean unsettles = mayUnsettle && reader.leansOn(brokerOf[partition]);
+        swap(
+            partition,
+            home -> reader.ledBy(home) < fair,
+            other -> evenness(partition, other),
+            unsettles);
+      }
+    }
+  }
+
+  /** Half of what a swap takes off the sum of the squares of all connections' partitions. */
+  private int evenness(int partition, int other) {
+    Reader from = readers[readerOf[partition]];
+    Reader to = readers[readerOf[other]];
+    int given = brokerOf[partition];
+    int taken = brokerOf[other];
+    return to.homes.get(given) || from.leansOn(given)
+        ? from.ledBy(given) - from.ledBy(taken) + to.ledBy(taken) - to.ledBy(given) - 2
+        : 0;
+  }
+
+  private void sendStraysHome(boolean mayUnsettle) {
     for (Reader reader : readers) {
       reader.isCrowded = mayUnsettle && reader.brokers.size() > 2 * reader.wantedBrokers;
     }
@@ -189,15 +241,27 @@ final class BrokerGathering {
     Reader reader = readers[readerOf[stray]];
     boolean mayUnsettle =
         reader.isCrowded && reader.brokers.size() > NEAR_ENOUGH * reader.wantedBrokers;
+    swap(stray, home -> true, other -> fewerStrays(stray, other), mayUnsettle);
+  }
+
+  private int fewerStrays(int stray, int other) {
+    BitSet homes = readers[readerOf[other]].homes;
+    return count(homes.get(brokerOf[stray])) + count(!homes.get(brokerOf[other]));
+  }
+
+  /**
+   * Makes the best swap of a partition for one that some of its reader's homes lead, if any gains.
+   */
+  private void swap(
+      int partition, IntPredicate isWanted, IntUnaryOperator gainFor, boolean mayUnsettle) {
+    int from = readerOf[partition];
     int best = NONE;
     double bestWorth = 0;
-    for (int home = reader.homes.nextSetBit(0);
-        home >= 0;
-        home = reader.homes.nextSetBit(home + 1)) {
+    for (int home : readers[from].homes.stream().filter(isWanted).toArray()) {
       List<Integer> offered = ledBy.get(home);
       for (int i = 0; i < Math.min(offered.size(), MOST_TRIED_OF_A_BROKER); i++) {
-        int other = offered.get((stray + i) % offered.size());
-        double worth = worthOfSwap(stray, other, mayUnsettle);
+        int other = offered.get((partition + i) % offered.size());
+        double worth = worthOfSwap(partition, other, gainFor, mayUnsettle);
         if (worth > bestWorth) {
           best = other;
           bestWorth = worth;
@@ -205,30 +269,29 @@ final class BrokerGathering {
       }
     }
     if (best != NONE) {
-      int from = readerOf[stray];
-      move(stray, readerOf[best]);
+      move(partition, readerOf[best]);
       move(best, from);
     }
   }
 
-  /** 0 if it is not to be made. Fewer strays count most, then fewer moves, then like loads. */
-  private double worthOfSwap(int stray, int other, boolean mayUnsettle) {
-    int from = readerOf[stray];
+  /** 0 if it is not to be made. The gain counts most, then fewer moves, then like loads. */
+  private double worthOfSwap(
+      int partition, int other, IntUnaryOperator gainFor, boolean mayUnsettle) {
+    int from = readerOf[partition];
     int to = readerOf[other];
-    double shifted = loads[stray] - loads[other];
+    double shifted = loads[partition] - loads[other];
     if (from == to || !canTake(readers[from], -shifted) || !canTake(readers[to], shifted)) {
       return 0;
     }
-    BitSet homes = readers[to].homes;
-    int fewerStrays = count(homes.get(brokerOf[stray])) + count(!homes.get(brokerOf[other]));
     int moreMoves =
-        count(isMoving(stray, to))
+        count(isMoving(partition, to))
             + count(isMoving(other, from))
-            - count(isMoving(stray, from))
+            - count(isMoving(partition, from))
             - count(isMoving(other, to));
-    return fewerStrays == 0 || (moreMoves > 0 && !mayUnsettle)
+    int gain = moreMoves > 0 && !mayUnsettle ? 0 : gainFor.applyAsInt(other);
+    return gain <= 0
         ? 0
-        : 8 * fewerStrays - moreMoves - Math.abs(shifted) / (loads[stray] + loads[other]);
+        : 8 * gain - moreMoves - Math.abs(shifted) / (loads[partition] + loads[other]);
   }
 
   private static int count(boolean condition) {

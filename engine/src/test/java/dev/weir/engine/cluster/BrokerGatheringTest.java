@@ -13,12 +13,14 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each broker leads thirty partitions. Brokers and readers are in three zones, by turns. */
 class BrokerGatheringTest {
 
   private int brokers = 150;
+  private boolean isLoadKnown = true;
   private Map<String, Share> shares = Map.of();
 
   @ParameterizedTest
@@ -35,10 +37,29 @@ class BrokerGatheringTest {
     brokers = 42;
     place(IntStream.range(0, 40));
 
+    assertNoBrokerGivesAReaderOver(0.25);
+  }
+
+  /** Equal partitions are dealt in turn, and the readers' turns may keep step with the brokers'. */
+  @ParameterizedTest
+  @CsvSource({"42, 40, 40", "42, 42, 42", "42, 21, 21", "42, 40, 1", "42, 40, 7", "150, 150, 150"})
+  void norIfTheLoadIsNotYetKnown(int brokerCount, int readers, int joiningAtOnce) {
+    brokers = brokerCount;
+    isLoadKnown = false;
+    for (int joined = joiningAtOnce; joined < readers + joiningAtOnce; joined += joiningAtOnce) {
+      place(IntStream.range(0, Math.min(joined, readers)));
+    }
+
+    assertNoBrokerGivesAReaderOver(0.17);
+  }
+
+  private void assertNoBrokerGivesAReaderOver(double part) {
     for (Share share : shares.values()) {
       assertThat(share.partitions().stream().collect(groupingBy(p -> p % brokers)).values())
           .allSatisfy(
-              its -> assertThat(its).hasSizeLessThanOrEqualTo(share.partitions().size() / 4));
+              its ->
+                  assertThat(its)
+                      .hasSizeLessThanOrEqualTo((int) (part * share.partitions().size())));
     }
   }
 
@@ -79,7 +100,7 @@ class BrokerGatheringTest {
   }
 
   private long[] events() {
-    return new Random(1).longs(30L * brokers, 70_000, 130_000).toArray();
+    return new Random(1).longs(isLoadKnown ? 30L * brokers : 0, 70_000, 130_000).toArray();
   }
 
   private LeaderZones leaders() {
