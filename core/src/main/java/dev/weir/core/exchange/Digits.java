@@ -78,7 +78,7 @@ enum Digits {
   };
 
   private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x80 * EACH_BYTE;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   abstract void split(long[] words, int cells, long[] templates, long[] numbers);
 
