@@ -1,7 +1,6 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
-import dev.weir.core.failover.ReplicaState;
 import dev.weir.core.failover.SlowNodeDetector;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Sources;
@@ -57,9 +56,7 @@ public final class MergerReplicas implements AutoCloseable {
     startedMs = context.clock().nowMs();
     turns =
         new ClosingTurns(
-            Runtime.getRuntime().availableProcessors(),
-            context.compiled().job().deadlineMs() / 5,
-            this::hasYetToWrite);
+            Runtime.getRuntime().availableProcessors(), context.compiled().job().deadlineMs() / 5);
     slowness =
         new SlowNodeDetector(new DeadlineSchedule(context.compiled().job()), this::isClosing);
   }
@@ -155,13 +152,6 @@ public final class MergerReplicas implements AutoCloseable {
   private boolean isClosing() {
     long nowMs = context.clock().nowMs();
     return running.values().stream().anyMatch(each -> each.replica().isClosing(nowMs));
-  }
-
-  private boolean hasYetToWrite() {
-    long nowMs = context.clock().nowMs();
-    return running.values().stream()
-        .map(Running::replica)
-        .anyMatch(each -> each.state() == ReplicaState.LEADER && each.isInLongClose(nowMs));
   }
 
   private WindowOffsetLookups edges() {
