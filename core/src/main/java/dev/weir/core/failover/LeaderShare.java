@@ -20,7 +20,7 @@ final class LeaderShare {
   private final int shard;
   private final DeadlineSchedule schedule;
   private volatile boolean isPreferred;
-  private volatile SlowNodeDetector slowness;
+  private volatile NodeSlowness slowness;
   private volatile long offersUntilMs;
   private boolean isOffered;
   private List<String> claimedAmong = List.of();
@@ -32,7 +32,7 @@ final class LeaderShare {
   }
 
   /** Has it judge its node by all of the node's shards. For any thread. */
-  void judgeBy(SlowNodeDetector ofItsNode) {
+  void judgeBy(NodeSlowness ofItsNode) {
     slowness = ofItsNode;
   }
 
@@ -69,7 +69,7 @@ final class LeaderShare {
     return nowMs < offersUntilMs;
   }
 
-  /** As {@link SlowNodeDetector#lastClose}. For any thread. */
+  /** As {@link NodeSlowness#lastClose}. For any thread. */
   Optional<Heartbeat.NodeClose> lastClose(long nowMs) {
     return slowness.lastClose(nowMs);
   }

@@ -453,8 +453,8 @@ public final class MergerReplica {
     share.prefer(isPreferred);
   }
 
-  /** Gives it the detector that all of its node's replicas share. */
-  public void judgeNodeBy(SlowNodeDetector slowness) {
+  /** Gives it the detector that all of its node's replicas share, which must be thread safe. */
+  public void judgeNodeBy(NodeSlowness slowness) {
     share.judgeBy(slowness);
   }
 

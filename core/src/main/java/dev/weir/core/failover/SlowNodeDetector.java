@@ -11,8 +11,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Finds out whether this node closes windows so much later than a partner, a node with which it
- * shares a shard, that the partner should lead that shard. All of a node's replicas share one
- * instance, on any thread. See journal/decisions/the-slowest-merger.md.
+ * shares a shard, that the partner should lead that shard. It is not thread safe. See
+ * journal/decisions/the-slowest-merger.md.
  *
  * <p>A close counts against this node if its first commit came after the partner's last, which one
  * large shard or slow broker cannot cause, and if the partner would have ended sooner even with one
@@ -21,7 +21,7 @@ import java.util.function.BooleanSupplier;
  * <p>A node that leads nothing has no commits to show that it has recovered. So it takes its share
  * back after a rest, which doubles each time that it proves slow again.
  */
-public final class SlowNodeDetector {
+public final class SlowNodeDetector implements NodeSlowness {
 
   private static final int SLOW_CLOSES = 3;
   private static final int AMONG_CLOSES = 4;
@@ -51,8 +51,8 @@ public final class SlowNodeDetector {
     this.isClosing = isClosing;
   }
 
-  /** One of the node's shards has committed the window that ended at a time. */
-  synchronized void committed(long endMs, long nowMs) {
+  @Override
+  public void committed(long endMs, long nowMs) {
     long afterMs = Math.max(0, nowMs - endMs);
     if (endMs > close.endMs()) {
       firstCommitMs = afterMs;
@@ -65,18 +65,15 @@ public final class SlowNodeDetector {
     }
   }
 
-  /** How the node closed the window that ended last. Empty until all of its shards have. */
-  synchronized Optional<NodeClose> lastClose(long nowMs) {
+  @Override
+  public Optional<NodeClose> lastClose(long nowMs) {
     return close.endMs() == schedule.windowOf(nowMs) && !isClosing.getAsBoolean()
         ? Optional.of(close)
         : Optional.empty();
   }
 
-  /**
-   * Whether to offer the partner a shard. It takes a yes to have been acted on, so each further
-   * shard for that partner needs evidence of its own.
-   */
-  synchronized boolean shouldOffer(String partner, NodeClose theirs, long nowMs) {
+  @Override
+  public boolean shouldOffer(String partner, NodeClose theirs, long nowMs) {
     if (lastClose(nowMs).isEmpty() || !isSlowerThan(theirs, nowMs)) {
       return false;
     }
@@ -104,8 +101,8 @@ public final class SlowNodeDetector {
         && close.lastCommitMs() * theirs.shards() > theirs.lastCommitMs() * (theirs.shards() + 1L);
   }
 
-  /** Whether the node has lately proved slow, and so should not claim its share of the lead. */
-  synchronized boolean isResting(long nowMs) {
+  @Override
+  public boolean isResting(long nowMs) {
     return nowMs < restsUntilMs;
   }
 }

@@ -35,7 +35,7 @@ public final class MergerReplicas implements AutoCloseable {
   private final MergerMetrics metrics;
   private final long startedMs;
   private final ClosingTurns turns;
-  private final SlowNodeDetector slowness;
+  private final SynchronizedSlowness slowness;
   private final Map<Integer, Running> running = new ConcurrentSkipListMap<>();
 
   // Started with the first shard, since a node may never have one.
@@ -58,7 +58,8 @@ public final class MergerReplicas implements AutoCloseable {
         new ClosingTurns(
             Runtime.getRuntime().availableProcessors(), context.compiled().job().deadlineMs() / 5);
     slowness =
-        new SlowNodeDetector(new DeadlineSchedule(context.compiled().job()), this::isClosing);
+        new SynchronizedSlowness(
+            new SlowNodeDetector(new DeadlineSchedule(context.compiled().job()), this::isClosing));
   }
 
   /** For a node that reads nothing, and so has CPU to spare until its first close. */
