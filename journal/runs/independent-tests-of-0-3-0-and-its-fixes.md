@@ -40,9 +40,8 @@ The outside script `history/record` gives tokens to a peer over plain HTTP, whic
 
 ## Leads that nobody has tried
 
-These were read from the code. Those about [later versions](../bugs/jobs/versions-that-read-otherwise.md#found-by-a-reading-of-this-fix) and [a refused history](../bugs/gateway/lost-history-lacked-rows.md) have since been fixed.
+These were read from the code. Those about [later versions](../bugs/jobs/versions-that-read-otherwise.md#found-by-a-reading-of-this-fix), [an Avro union](../bugs/formats/each-through-a-union.md) and [a refused history](../bugs/gateway/lost-history-lacked-rows.md) have since been fixed.
 
-- In Avro, a union's scalar branch on the path of `each` reads as having no items.
 - Exact windows of format 6 are not marked unverified for aborted transactions, Debezium's mark under `each`, ids in headers, or a backfill in the repeated hour.
 - Each budget has a follower of its own, and with 28 of them results stalled on full cores.
 - A budget's row stayed unsafe for 80 s after its bootstrap broker died, once.

@@ -23,3 +23,4 @@ A change that a producer stamped now also has the time at which it was found (`R
 A gateway that starts after the history has begun a new chapter does not know the limits from before that. It then writes no alert, and never a false one.
 
 **Tests.** `AlertsTest.aLimitThatIsCutBack…`, `aCutThatIsFound…`, `aDayIsJudgedByTheLimit…` and `theRowsThatAVersionLists…`. `BudgetRestartTest.aSlowClock…`, `aLimitThatOnlyAProducersStamp…`, `aDayKeeps…` and `aDayIsNotJudged…`.
+On real processes, a cut from 10,000 to 1,000 after midnight, stamped 15 s slow while the only node was stopped, gave the day before one `maybe` and no `surely`.

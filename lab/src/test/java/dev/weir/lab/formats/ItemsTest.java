@@ -325,6 +325,29 @@ class ItemsTest {
         .isEqualTo("3");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'A':{'b':[1,2]}} | 3
+          null              | 0
+          {'long':5}        | 0 a.b is not a list, as `each` needs
+          {'string':'x'}    | 0 a.b is not a list, as `each` needs
+          """)
+  void aScalarBranchOfAUnionOnTheWayToTheListIsNoEmptyList(String branch, String expected) {
+    String schema =
+        """
+        {'type':'record','name':'R','fields':[{'name':'a','type':['null','long','string',\
+        {'type':'record','name':'A','fields':[{'name':'b','type':{'type':'array','items':'long'}}]}]}]}"""
+            .replace('\'', '"');
+    byte[] value = Events.avro(schema, "{'a':%s}".formatted(branch).replace('\'', '"'));
+
+    assertThat(read("format: avro\nschema: '" + schema + "'\n" + source("a.b[]", "a.b[]"), value))
+        .isEqualTo(expected);
+  }
+
   @Test
   void aRegisteredSchemaThatLacksTheListIsNoEmptyList() throws IOException {
     Response response = new Response("eu", List.of(new Seat("s", List.of(new Bid("c", 5, null)))));

@@ -18,7 +18,9 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
@@ -55,6 +57,15 @@ final class AvroReader implements RecordReader {
 
   private static final Unusable RECORD = new Unusable("a record");
   private static final Unusable COLLECTION = new Unusable("an array or a map");
+
+  private static final Set<Schema.Type> SCALARS =
+      EnumSet.complementOf(
+          EnumSet.of(
+              Schema.Type.UNION,
+              Schema.Type.RECORD,
+              Schema.Type.ARRAY,
+              Schema.Type.MAP,
+              Schema.Type.NULL));
 
   private final Schema schema;
   private final FieldPathNode top;
@@ -181,6 +192,9 @@ final class AvroReader implements RecordReader {
   private void visit(Schema type, FieldPathNode member, int depth) throws IOException {
     if (depth > DEEPEST || --valuesLeft < 0) {
       throw new IOException("too many values");
+    }
+    if (member.leadsToList() && SCALARS.contains(type.getType())) {
+      member.hideMembers(values); // A union's other branch must not pass for an empty list.
     }
     switch (type.getType()) {
       case UNION -> visit(type.getTypes().get(in.readIndex()), member, depth + 1);

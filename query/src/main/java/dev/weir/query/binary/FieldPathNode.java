@@ -43,6 +43,7 @@ final class FieldPathNode {
   private final Map<Integer, ZoneId> zones = new HashMap<>();
 
   private boolean entersCollections;
+  private boolean leadsToList;
   private boolean isId;
 
   static FieldPathNode treeOf(List<Field> members) {
@@ -50,7 +51,9 @@ final class FieldPathNode {
     for (int index = 0; index < members.size(); index++) {
       Field field = members.get(index);
       FieldPathNode member = top;
+      int stepsToList = field.path().lastIndexOf(Each.ITEM);
       for (String name : field.path()) {
+        member.leadsToList |= stepsToList-- > 0;
         member.entersCollections = !field.reading().strict();
         FieldPathNode next = member.inner.computeIfAbsent(name, unused -> new FieldPathNode());
         if (FieldPaths.indexIn(name) != FieldPaths.NO_INDEX) {
@@ -79,6 +82,11 @@ final class FieldPathNode {
   /** The node of every item, if this member is a list that {@code each} goes through. */
   FieldPathNode eachItem() {
     return at(Each.ITEM);
+  }
+
+  /** Whether a list that {@code each} goes through lies further in. */
+  boolean leadsToList() {
+    return leadsToList;
   }
 
   /** Whether an id ends here, which a schema's default is not. */
