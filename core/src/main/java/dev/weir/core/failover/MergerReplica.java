@@ -479,11 +479,10 @@ public final class MergerReplica {
 
   /** Whether it has yet to publish a long window that could still be on time. */
   public boolean isInLongClose(long nowMs) {
-    long longestMs = Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 2);
     return hasLongWindows
         && state().leads()
         && owedSinceMs <= nowMs
-        && nowMs - schedule.windowOf(nowMs) < longestMs;
+        && schedule.longCloseLeftMs(nowMs) > 0;
   }
 
   public ReplicaState state() {

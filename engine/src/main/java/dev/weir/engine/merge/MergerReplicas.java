@@ -249,6 +249,16 @@ public final class MergerReplicas implements AutoCloseable {
     return running.values().stream().anyMatch(each -> each.replica().isInLongClose(nowMs));
   }
 
+  /**
+   * For how long other nodes may still be writing long results, and clients fetching them. It goes
+   * by this node's own shards. This never blocks.
+   */
+  public long longCloseLeftMs() {
+    return running.values().stream().anyMatch(each -> each.replica().hasLongWindows())
+        ? new DeadlineSchedule(context.compiled().job()).longCloseLeftMs(context.clock().nowMs())
+        : 0;
+  }
+
   /** As {@link MergerReplica#watchesLeaderUntilMs}, of the first shard. This never blocks. */
   public long watchesLeaderUntilMs() {
     Running first = running.get(0);
