@@ -167,6 +167,8 @@ final class BinaryEventParser {
     if (!path.get(0).equals(Each.ITEM)) {
       if (from instanceof Map<?, ?> object && !object.containsKey(path.get(0))) {
         throw new IOException("no such member");
+      } else if (!(from instanceof Map || from instanceof AvroMap || from instanceof Items)) {
+        throw new IOException("a value with no members");
       }
       inner.put(path.get(0), step(from, path.get(0), true));
     } else if (from instanceof Items items && !items.isMap && !LegalValues.isUnsent(items.all)) {
