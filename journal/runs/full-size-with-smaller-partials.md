@@ -1,4 +1,67 @@
 # The large load at full size, with smaller partials
 
-**Questions,** written before the first run. Do half the bytes, two replicas and even shards put every window of three bursts on time, where `62c35477` on the same machines does not?
+## The first run
+
+**Questions,** written before it. Do half the bytes, two replicas and even shards put every window of three bursts on time, where `62c35477` on the same machines does not?
 What does an fsync add to a close? If windows are still late, which step has the time, and on which machines? One machine cannot say, since it lacks the slowest of forty readers and twelve brokers.
+
+**The close no longer waits for brokers, but the worst window still had 0% of spend on time within ±1%.** `62c35477` ran two bursts, and then `47cba79e8` ran three, at 37 to 40M events/s.
+A client had 3 of the old build's 8 windows of bursts exact within 2 s, and 6 of the new build's 12. No exact value was wrong, in all 28 windows of the new build and those 8 of the old.
+
+| Burst | A client had the last row after, ms |
+|---|---|
+| Old, 1 | 2,570; 3,490; 2,337; 3,551 |
+| Old, 2 | 2,439 with a skip; **1,538; 1,887; 1,470** |
+| New, 1 | **1,565;** 2,647 with a skip; 2,220; **1,955** |
+| New, 2 | **1,458; 1,609; 1,816; 1,465** |
+| New, 3 | 2,533 and 2,833, each with a skip; 2,360; 3,121 with a skip |
+
+The new build's skips were of 0.006 to 0.06%, and left 62 to 84% of spend within ±1%. **It skipped in four windows and the old build in one,** because of where its partitions happened to lie.
+
+### Where the time goes
+
+Times are ms after the window's end, when half, 90% and all of the readers or shards were done. The limits are counted as [before](full-size-on-the-new-path.md#where-the-time-goes).
+Cores are a host's mean until 90% were done, in the new build's good window: Weir computing / Weir in the kernel / other work, mostly the tunnel / taken by the host. Disks took 0.01 to 0.03 of a broker's core.
+
+| Step | The limit | Old, a bad window | Old, a good one | New, a good one | New, a bad one | Cores, of 4 | Why the last was last |
+|---|--:|--:|--:|--:|--:|---|---|
+| Read | 60 | 92 / 319 / 600 | 113 / 325 / 851 | 106 / 346 / 613 | 116 / 440 / 914 | 0.66 / 0.08 / 0.84 / 0.22 | Its host took 1.8 cores. In the bad one, 15 partitions shared one slow link |
+| Partials saved | 80 | 1,524 / 1,758 / 1,798 | 356 / 480 / 1,117 | 190 / 479 / 691 | 185 / 687 / 1,037 | 0.64 / 0.07 / 0.85 / 0.22 | The same. In the old bad one, a broker's host took 4.3 of 8 cores |
+| Merged | 85 | 1,654 / 1,879 / 2,093 | 1,080 / 1,186 / 1,264 | 767 / 806 / 855 | 1,142 / 1,386 / 1,573 | 0.93 / 0.11 / 0.28 / 0.20 | All wait for that reader. One merger's host took 1.2 to 2.0 cores throughout |
+| Written | 290 | 2,235 / 2,682 / 2,952 | 1,346 / 1,547 / 1,613 | 972 / 1,149 / 1,189 | 1,477 / 2,430 / 2,659 | 0.88 / 0.10 / 0.29 / 0.19 | That merger. In the bad one it wrote again, to say `late` |
+| Committed | 300 | 2,244 / 2,707 / 2,991 | 1,366 / 1,565 / 1,628 | 984 / 1,172 / 1,197 | 1,492 / 2,446 / 2,683 | The same | The same |
+| Parsed | 900 | 2,588 / 3,551 / 3,551 | 1,695 / 1,887 / 1,887 | 1,396 / 1,609 / 1,609 | 1,963 / 2,833 / 2,833 | Not measured | The client's own CPU |
+
+| In a window of a burst | Old | New |
+|---|--:|--:|
+| A shard's partials, MB on one replica | 55 to 61 | 22 to 24 |
+| The same on all replicas | 175 | **46, or 0.26** |
+| Copies among them | None | None |
+| What a broker sent from -1 to 1.5 s, MB: the mean | 154 to 220 | 54 to 112 |
+| From read to saved, for the median reader, ms | 210 to 1,430 | **65 to 125** |
+| Cores that a reader computed for | 0.58 to 0.63 | 0.59 to 0.68 |
+
+- **An fsync costs little here.** The job's brokers had their logs on disk, for the first time. A commit took 10 to 20 ms. These disks are virtual, and took 0.3 to 1.4 GB/s of synchronous writes.
+- **The sampling record is not worth moving.** A reader's partials were appended about 20 ms after it. To send both at once, a merger would have to learn by some further message that the record is saved.
+- Hosts took 0.2 to 0.4 of a reader's four cores as a mean, and 0.2 to 0.7 of a broker's eight.
+- Each gateway answered 5,000 totals a second with a median under 1 ms, and a p99 of 1 to 34 ms after its first round.
+
+So the time is now in the tail, and the six bad windows had three causes:
+
+| Windows | Cause | What followed |
+|--:|---|---|
+| 4 | One reader had 15 partitions on a slow broker, and skipped with half of its core idle | [Even links](../decisions/even-links.md), and earlier lending |
+| 1, and it delayed most others | The slow merger. It also ran a profiler, as did one that was not slow, and it was last in the old build's windows too | It gives up its shards |
+| 1 | A collection of 441 ms stopped a merger, and its standby took two shards over just before their commits | |
+
+## How to repeat it
+
+The layout is [the seventh run's](full-size-after-the-tail.md), on EPYC processors with AVX-512 and Java 25, with these changes:
+
+- The job's twelve brokers keep their logs on disk, and have `-Xms4g -XX:+AlwaysPreTouch`. Fill every broker's page cache first, which takes 15 s with eight sparse files at once.
+- Create `__transaction_state` on those twelve before any node starts, and move the truth's topic to a broker of its own.
+- Start a job 40 s before its load, in a new namespace for each build.
+- **Judge afterwards,** with `firehose judge --from --until` on five machines, which takes four minutes. The readers and the input's brokers can be given back first. No judge then touches a close, and every window is judged.
+- `deploy/hosts/timetable` makes the table from the status topic, `usage` and the clients' output. `firehose partials` weighs the partials.
+
+The first run took 194 core-hours. About 25 of those went on a start script that waited for its own broker.
