@@ -38,6 +38,7 @@ class LowPriorityTroubleIT {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String WINS = WatchedJob.INPUT;
   private static final String CLICKS = "clicks";
+  private static final int SOURCE_OF_CLICKS = 1;
   private static final String WINDOW = " GROUP BY TUMBLE(INTERVAL '2' SECOND)";
   private static final String WITHOUT_BILLING =
       """
@@ -119,6 +120,8 @@ class LowPriorityTroubleIT {
       broker.start();
 
       awaitRecord(job, TOPICS.results(), "window", "report", silentMs);
+      // Until then a command goes by the saved ends, and may doubt more time than the node does.
+      job.awaitWatchPast(SOURCE_OF_CLICKS, System.currentTimeMillis());
       InputGaps gaps = job.gaps();
       // The mergers got no proof of these windows' ends, so their reading had to wait.
       List<Long> waitedMs =

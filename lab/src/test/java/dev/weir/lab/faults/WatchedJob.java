@@ -108,12 +108,17 @@ final class WatchedJob implements AutoCloseable {
   }
 
   void awaitWatchPast(long timeMs) {
+    awaitWatchPast(0, timeMs);
+  }
+
+  /** A node saves a source's ends only after the doubts that it found with them. */
+  void awaitWatchPast(int source, long timeMs) {
     await()
         .atMost(PATIENCE)
         .ignoreExceptions()
         .until(
             () ->
-                read(TOPICS.inputEnds(), InputEnds::parse).stream()
+                read(TOPICS.ofSource(source).inputEnds(), InputEnds::parse).stream()
                     .anyMatch(ends -> ends.watchedMs().orElse(0) > timeMs));
   }
 
