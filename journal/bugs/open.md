@@ -9,7 +9,6 @@
 | OTHERS-10 | Alerts, exports and late marks ignore `results_codec` | `ExportIT` |
 | AUDIT-10 | [Results are late](kafka/slow-fetch.md) on a link that slows | `SlowLinkTest` |
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
-| DOUBT-1 | [A result may be exact just before its doubt](kafka/exact-before-its-doubt.md) if all brokers lose power and no node does | `InputLossDetectorIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
 | J-45 | No node can start if damage on every replica takes both copies of a version, or in [two rarer cases](time/damaged-job-or-cuts.md) | `DamagedBatchIT` |

@@ -12,8 +12,8 @@ import org.apache.kafka.common.Node;
 /**
  * Proves that a broker has not restarted, which Kafka tells no client. No connection outlives its
  * process, so this holds one to each broker, and an answer on it vouches for all the time since its
- * first. The connections are idle otherwise, so they survive a pause of either side and a cut link.
- * One thread owns an instance.
+ * first. A connection that is left idle survives a pause of either side and a cut link. One that is
+ * {@linkplain #probe probed} ends after a few seconds of silence. One thread owns an instance.
  */
 final class BrokerUptimes {
 
@@ -26,11 +26,14 @@ final class BrokerUptimes {
   private record Answers(int connection, long firstNs, long lastNs) {}
 
   private final BrokerClient client;
+  private final int line;
   private final Map<Node, Answers> answers = new HashMap<>();
   private final Set<Node> asked = new HashSet<>();
 
-  BrokerUptimes(BrokerClient client) {
+  /** The line is a number for {@link BrokerClient#connection}. */
+  BrokerUptimes(BrokerClient client, int line) {
     this.client = client;
+    this.line = line;
   }
 
   /**
@@ -45,6 +48,11 @@ final class BrokerUptimes {
         ask(broker);
       }
     }
+  }
+
+  /** Asks for an answer, and waits for none. */
+  void probe(Collection<Node> brokers) {
+    brokers.forEach(this::ask);
   }
 
   /** Asks those that have not answered since a time, and waits a little for them. */
@@ -91,7 +99,7 @@ final class BrokerUptimes {
     answers.put(broker, new Answers(connection, isSame ? before.firstNs() : nowNs, nowNs));
   }
 
-  private static Node lineTo(Node broker) {
-    return BrokerClient.connection(broker, 1);
+  private Node lineTo(Node broker) {
+    return BrokerClient.connection(broker, line);
   }
 }

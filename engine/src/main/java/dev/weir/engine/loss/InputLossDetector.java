@@ -84,6 +84,10 @@ final class InputLossDetector implements AutoCloseable {
   private final BrokerClient brokers;
   private final InputLeaders input;
   private final BrokerUptimes uptimes;
+
+  /** The same on the connections that it uses anyway, which do not outlast a silence. */
+  private final BrokerUptimes answering;
+
   private final BrokerMarker marker;
   private final LoneBrokerBoots boots;
   private final LongSupplier clock;
@@ -122,7 +126,8 @@ final class InputLossDetector implements AutoCloseable {
     this.patience = patience;
     brokers = new BrokerClient(kafka, topic);
     input = new InputLeaders(brokers, patience);
-    uptimes = new BrokerUptimes(brokers);
+    uptimes = new BrokerUptimes(brokers, 1);
+    answering = new BrokerUptimes(brokers, 0);
     marker = new BrokerMarker(brokers, clock);
     boots = new LoneBrokerBoots(admin, brokers);
   }
@@ -140,6 +145,7 @@ final class InputLossDetector implements AutoCloseable {
           End end = known.byPartition().get(partition);
           if (end == null || leader.epoch() <= end.leaderEpoch()) {
             wereInSync.put(partition, leader.inSync());
+            leaderlessAfter.remove(partition); // The metadata only lacked this leader's address.
           }
         });
     known
@@ -150,7 +156,9 @@ final class InputLossDetector implements AutoCloseable {
                 leaderlessAfter.put(partition, end.leaderEpoch());
               }
             });
-    uptimes.keep(inSync(leaders.keySet()));
+    Set<Node> replicas = inSync(leaders.keySet());
+    uptimes.keep(replicas);
+    answering.keep(replicas);
     noteAwake();
     if (System.nanoTime() - refreshedNs > REFRESH.toNanos()) {
       refreshedNs = System.nanoTime();
@@ -178,6 +186,7 @@ final class InputLossDetector implements AutoCloseable {
   Finding look(InputEndsTopic saved) {
     InputEnds known = saved.ends();
     witness(known);
+    probeReplicasOfSilent(known);
     String topicId =
         leaders.values().stream().map(Leader::topicId).findAny().orElse(known.topicId());
     Map<Integer, End> before = topicId.equals(known.topicId()) ? known.byPartition() : Map.of();
@@ -196,6 +205,18 @@ final class InputLossDetector implements AutoCloseable {
             ? Optional.empty()
             : Optional.of(date(surviving, before, saved.losses())),
         now.keySet().containsAll(before.keySet()));
+  }
+
+  private void probeReplicasOfSilent(InputEnds known) {
+    long silentSinceMs = clock.getAsLong() - REFRESH.toMillis();
+    known
+        .byPartition()
+        .forEach(
+            (partition, end) -> {
+              if (end.watchedMs() < silentSinceMs) {
+                answering.probe(wereInSync.getOrDefault(partition, List.of()));
+              }
+            });
   }
 
   private Map<Integer, End> ends(InputEndsTopic saved) {
@@ -308,35 +329,37 @@ final class InputLossDetector implements AutoCloseable {
   }
 
   /**
-   * The same if the replicas that Kafka has given up are dead. They may only be frozen, but a
-   * machine that loses power ends no connection.
+   * The same if the replicas that have fallen silent, or that Kafka has given up, are dead. They
+   * may only be frozen, but a machine that loses power ends no connection.
    */
   Optional<InputDoubt> likelyDoubt(Finding finding) {
     return doubtAtBest(finding, true);
   }
 
-  private Optional<InputDoubt> doubtAtBest(Finding finding, boolean believesKafka) {
+  private Optional<InputDoubt> doubtAtBest(Finding finding, boolean isSilenceDeath) {
     return finding.before().byPartition().entrySet().stream()
         .filter(end -> !finding.hasCompared(end.getKey()) && end.getValue().watchedMs() > 0)
-        .map(end -> bestChangeOf(end.getKey(), end.getValue(), believesKafka))
+        .map(end -> bestChangeOf(end.getKey(), end.getValue(), isSilenceDeath))
         .filter(change -> !change.isClean())
         .map(change -> new InputDoubt(change.watchedMs(), Long.MAX_VALUE))
         .reduce(InputDoubt::through);
   }
 
-  private LeaderChange bestChangeOf(int partition, End old, boolean believesKafka) {
-    boolean areAllDead =
-        believesKafka && Objects.equals(leaderlessAfter.get(partition), old.leaderEpoch());
+  private LeaderChange bestChangeOf(int partition, End old, boolean isSilenceDeath) {
     List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
     long watchedNs = watchedNs(old);
+    boolean wasOffline = Objects.equals(leaderlessAfter.get(partition), old.leaderEpoch());
+    Predicate<Node> mayBeUp =
+        replica ->
+            uptimes.mayHaveRunSince(replica, watchedNs)
+                && (!isSilenceDeath
+                    || (!wasOffline && answering.mayHaveRunSince(replica, watchedNs)));
     Durability settings = durability.get();
     var witness =
         new Witness(
             couldVouch(partition, old),
             !inSync.isEmpty() && !settings.allowsUnclean(),
-            !areAllDead
-                && inSync.stream()
-                    .anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
+            inSync.stream().anyMatch(mayBeUp));
     return new LeaderChange(
         old.watchedMs(),
         clock.getAsLong(),

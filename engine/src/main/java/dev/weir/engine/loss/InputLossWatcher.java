@@ -58,6 +58,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final LostFindings lostFindings;
   private final TopicRecreation recreation;
   private final InputLossDetector detector;
+  private final ResultHold hold = new ResultHold(FIRST_LOOK_PATIENCE, System::nanoTime);
 
   private boolean hasCaughtUp;
   private long savedMs;
@@ -81,7 +82,6 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private volatile long steppedNs = System.nanoTime();
   private volatile long wokeNs = steppedNs - LONGEST_STEP.toNanos();
   private volatile InputGaps gaps = InputGaps.ALL_IN_DOUBT;
-  private volatile InputGaps gapsOfMergers = gaps;
   private volatile InputGaps recorded = InputGaps.NONE;
 
   /** Only a few nodes need save the ends. The others follow those, and stand by as witnesses. */
@@ -146,9 +146,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     return gaps;
   }
 
-  /** With a doubt that is only likely, since mergers do not wait for a look. For any thread. */
-  public InputGaps gapsOfMergers() {
-    return gapsOfMergers;
+  /** What mergers go by, since they do not wait for a look at each close. For any thread. */
+  public ResultHold hold() {
+    return hold;
   }
 
   /**
@@ -253,7 +253,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private void forgetAnswered(Finding finding) {
     suspected.keySet().removeIf(finding::hasCompared);
     coming = detector.comingDoubt(finding);
-    likely = detector.likelyDoubt(finding).or(() -> coming);
+    likely = detector.likelyDoubt(finding);
   }
 
   private boolean isGraceOver() {
@@ -325,8 +325,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
       doubts.addAll(InputGaps.ALL_IN_DOUBT.doubts());
     }
     gaps = new InputGaps(Set.copyOf(losses), List.copyOf(doubts));
-    likely.ifPresent(doubts::add);
-    gapsOfMergers = new InputGaps(gaps.losses(), List.copyOf(doubts));
+    hold.update(gaps, likely.filter(doubt -> !doubts.contains(doubt)));
   }
 
   @Override

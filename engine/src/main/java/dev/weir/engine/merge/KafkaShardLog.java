@@ -423,6 +423,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     receipts.flush();
     long stampMs = KafkaFutures.await(last).timestamp();
     input.requireEveryPartition(recorded, counts);
+    input.requireNoDoubt(recorded);
     if (shard == 0 && context.compiled().job().composes()) {
       receipts.awaitEarlierTransactions(); // The composer writes here too.
     }

@@ -1,6 +1,7 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.failover.InputStatus;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.InputIds;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.MergeDecision;
@@ -10,15 +11,16 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * What one merger replica knows of the input's topics: their status before it drafts a result, and
- * the proof, before it commits one, that no partition was overlooked. The replica's thread owns it.
+ * the proof, before it commits one, that no partition or doubt was overlooked. The replica's thread
+ * owns it.
  */
 final class ShardInput implements AutoCloseable {
 
@@ -58,8 +60,9 @@ final class ShardInput implements AutoCloseable {
     }
     // In this order, since the answer that ends a check may tell of a transaction.
     long checkedToMs = transactions.checkedToMs();
-    return Optional.of(
-        new InputStatus(partitions, replacedMs, gaps(), checkedToMs, transactions.hasSeenAny()));
+    boolean hasTransactions = transactions.hasSeenAny();
+    return gaps()
+        .map(gaps -> new InputStatus(partitions, replacedMs, gaps, checkedToMs, hasTransactions));
   }
 
   /** The ids of the input's topics at present. */
@@ -80,16 +83,20 @@ final class ShardInput implements AutoCloseable {
     return Math.max(partitionCount.of(source).replacedMs(), context.source().lostByMs(source));
   }
 
-  private List<InputGaps> gaps() {
-    return IntStream.range(0, losses.size())
-        .mapToObj(
-            s ->
-                losses
-                    .get(s)
-                    .gapsOfMergers()
-                    .lostUntil(losses.size() == 1 ? -1 : replacedMs(s))
-                    .plus(partitionCount.lacksNumbers(s) ? InputGaps.ALL_IN_DOUBT : InputGaps.NONE))
-        .toList();
+  /** By source. Empty while results are held for any. */
+  private Optional<List<InputGaps>> gaps() {
+    List<InputGaps> bySource = new ArrayList<>();
+    for (int s = 0; s < losses.size(); s++) {
+      Optional<InputGaps> its = losses.get(s).hold().gaps();
+      if (its.isEmpty()) {
+        return Optional.empty();
+      }
+      bySource.add(
+          its.get()
+              .lostUntil(losses.size() == 1 ? -1 : replacedMs(s))
+              .plus(partitionCount.lacksNumbers(s) ? InputGaps.ALL_IN_DOUBT : InputGaps.NONE));
+    }
+    return Optional.of(bySource);
   }
 
   /** By source. */
@@ -117,10 +124,33 @@ final class ShardInput implements AutoCloseable {
     }
   }
 
+  /** A result that has no upper bound for a source claims nothing that a doubt could undo. */
+  void requireNoDoubt(MergeDecision decision) {
+    long startMs = decision.windowMs();
+    long endMs = new DeadlineSchedule(context.compiled().job()).endMs(startMs);
+    for (int source = 0; source < losses.size(); source++) {
+      List<MergeDecision.Used> used = usedOf(decision, source);
+      boolean isBounded = !used.isEmpty() && used.stream().noneMatch(ShardInput::isOpen);
+      if (isBounded && !losses.get(source).hold().admitsBound(startMs, endMs)) {
+        throw new TimeoutException(
+            "It is not yet known whether Kafka kept every event of "
+                + context.compiled().job().topics().get(source));
+      }
+    }
+  }
+
   private boolean leavesOpen(MergeDecision decision, int source) {
+    return usedOf(decision, source).stream().allMatch(ShardInput::isOpen);
+  }
+
+  private List<MergeDecision.Used> usedOf(MergeDecision decision, int source) {
     return decision.used().stream()
         .filter(used -> context.compiled().job().sourceOf(used.partition()) == source)
-        .allMatch(used -> used.lossy() || (!used.extent().closed() && used.mayReach() == 0));
+        .toList();
+  }
+
+  private static boolean isOpen(MergeDecision.Used used) {
+    return used.lossy() || (!used.extent().closed() && used.mayReach() == 0);
   }
 
   @Override

@@ -21,7 +21,7 @@ class BrokerUptimesIT {
         var client = new BrokerClient(kafka.settings(), "input")) {
       var address = kafka.broker(0).address();
       var broker = new Node(address.id(), address.host(), address.port());
-      var uptimes = new BrokerUptimes(client);
+      var uptimes = new BrokerUptimes(client, 1);
       await()
           .atMost(PATIENCE)
           .pollInSameThread()

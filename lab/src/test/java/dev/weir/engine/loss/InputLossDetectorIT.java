@@ -21,7 +21,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputLossDetectorIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -42,18 +41,16 @@ class InputLossDetectorIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: DOUBT-1, nothing holds results back after all brokers were silent",
-      withExceptions = AssertionError.class)
   void soItIsWhileNoBrokerIsLeftToSaySo() throws Exception {
     withSilentLeader(
         1,
         watch -> {
-          long laterMs = System.currentTimeMillis() + 5000;
-          Finding found = watch.lookUntil(any -> System.currentTimeMillis() > laterMs);
+          Finding found = watch.lookUntil(any -> watch.detector.likelyDoubt(any).isPresent());
 
-          assertThat(watch.detector.likelyDoubt(found)).isPresent();
           assertThat(watch.detector.comingDoubt(found)).as("it may only be frozen").isEmpty();
+
+          watch.leader.signal("CONT");
+          watch.lookUntil(any -> any.isComplete() && any.isClean());
         });
   }
 
@@ -99,7 +96,7 @@ class InputLossDetectorIT {
     boolean vouchesAfter(InputEnds ends) {
       Wait.untilTime(ends.watchedMs().orElseThrow() + 2000);
       var silence = new Finding(ends, InputEnds.NONE, Map.of(), Optional.empty(), false);
-      return detector.comingDoubt(silence).isEmpty();
+      return detector.likelyDoubt(silence).isEmpty();
     }
   }
 }
