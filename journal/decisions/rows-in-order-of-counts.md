@@ -1,6 +1,6 @@
 # A tail's rows come in the order of their counts
 
-Status: current. It replaces the table of row ends in [from rows to batches](rows-to-batches.md). The rest of that stands.
+Status: current. It replaces the table of row ends in [from rows to batches](rows-to-batches.md). The rest of that stands. The order has since gained [two more keys](rows-like-their-neighbours.md).
 
 ## The problem
 
