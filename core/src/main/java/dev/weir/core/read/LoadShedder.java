@@ -2,16 +2,12 @@ package dev.weir.core.read;
 
 import static dev.weir.core.read.FirstSkipLimit.SURELY_SHORT;
 import static dev.weir.core.read.FirstSkipLimit.WORTH_SKIPPING;
-import static java.util.Comparator.comparingDouble;
 
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.HelpSchedule;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /**
  * Decides how much of each partition a {@link CursorGroup} reads, so that its window is finished on
@@ -47,16 +43,15 @@ final class LoadShedder {
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
 
-  /**
-   * With hashed keys, the heaviest partitions still get this share of the mean keep probability.
-   */
-  private static final double FLOOR_OF_MEAN_KEEP = 1 / 3.0;
-
   /** A backlog is worked off before it is this many times as old as the lag allowed at a close. */
   private static final double OLDEST_BACKLOG = 1.55;
 
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
   private static final double USUAL_LAG = 0.33;
+
+  // A cursor that skips nearly everything keeps the lesser of these in reserve.
+  private static final double RESERVED_SHARE = 1 / 3.0;
+  private static final double RESERVED_ROUNDS = 2.5;
 
   /**
    * The fewest record batches that a turn reads, since each turn also fetches about a batch and a
@@ -278,29 +273,16 @@ final class LoadShedder {
     }
   }
 
-  /**
-   * Divides the reader's speed among partitions with hashed keys, in three steps. Every partition
-   * gets a floor. Then the ordinary ones, which hold most of the groups, are raised together until
-   * they are read in full. What is left goes to the lightest of the heavy ones. Those that have
-   * begun to skip count as heavier, so that two of about the same rate do not swap places and both
-   * end up sampled.
-   */
   private void favourLight(List<PartitionCursor> ready, double[] needs, double speed, long nowMs) {
-    ToDoubleFunction<Integer> weight = i -> needs[i] * (isSkipping(ready.get(i), nowMs) ? 1.2 : 1);
-    List<Integer> lightestFirst =
-        IntStream.range(0, needs.length).boxed().sorted(comparingDouble(weight)).toList();
-    double floorKeep = FLOOR_OF_MEAN_KEEP * speed / Arrays.stream(needs).sum();
-    double ordinaryUpTo = 2 * needs[lightestFirst.get(needs.length / 2)];
-    long ordinaryLeft = Arrays.stream(needs).filter(need -> need <= ordinaryUpTo).count();
+    boolean[] skips = new boolean[needs.length];
+    for (int i = 0; i < needs.length; i++) {
+      skips[i] = isSkipping(ready.get(i), nowMs);
+    }
+    double[] speeds = HashedKeyShares.of(needs, skips, speed);
     double headroom = 1.5 * Math.max(1, speed / throughput.eventsPerMs(decodesAll));
-    double spare = (1 - FLOOR_OF_MEAN_KEEP) * speed;
-    for (int i : lightestFirst) {
-      double wanted = needs[i] * (1 - floorKeep);
-      double extra = Math.min(wanted, spare / (double) Math.max(1, ordinaryLeft));
-      ordinaryLeft -= needs[i] <= ordinaryUpTo ? 1 : 0;
-      spare -= extra;
+    for (int i = 0; i < needs.length; i++) {
       // One that is to be read in full gets more than it needs, and so keeps its lag small.
-      double given = (needs[i] * floorKeep + extra) * (extra == wanted ? headroom : 1);
+      double given = speeds[i] * (speeds[i] >= needs[i] ? headroom : 1);
       ready.get(i).timeShare.share = Math.max(given / speed, LEAST_SHARE / needs.length);
     }
   }
@@ -536,7 +518,8 @@ final class LoadShedder {
     }
     double leftMs = Math.max(leftMs(cursor, nowMs), patienceMs(cursor, nowMs));
     double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
-    double keep = Math.max(least, readableShare(cursor, leftMs, nowMs));
+    double keep =
+        Math.max(least, readableShare(cursor, leftMs - reserveMs(cursor, leftMs, nowMs), nowMs));
     if (hasFixedDue(cursor) || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
       return keep;
     }
@@ -545,6 +528,20 @@ final class LoadShedder {
     double withinMs = Math.max(OLDEST_BACKLOG * soonMs - ageMs, 0.7 * ageMs);
     double lasting = cursor.timeShare.share * efficiency(cursor, nowMs) * lastingSpeed(cursor);
     return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
+  }
+
+  /**
+   * The part of its time that a cursor which skips does not count on. Its last rounds are short and
+   * so slower, and whatever its forecasts have hoped for in vain must be made up in them. See
+   * {@code journal/decisions/a-small-node-in-a-burst.md}.
+   */
+  private double reserveMs(PartitionCursor cursor, double leftMs, long nowMs) {
+    if (!isSkipping(cursor, nowMs) || hasFixedDue(cursor)) {
+      return 0;
+    }
+    double skippedShare = Math.max(0, 1 - readableShare(cursor, leftMs, nowMs));
+    return skippedShare
+        * Math.min(RESERVED_SHARE * leftMs, RESERVED_ROUNDS * (double) schedule.roundMs());
   }
 
   /** The share of the rest of its window that a cursor can read in some time, as it reads now. */
