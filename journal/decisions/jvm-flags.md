@@ -1,6 +1,6 @@
 # A node's compiler thresholds, and a reader's collector
 
-Status: current. For a node that only reads, it replaces the choice of small pages in [starting cold](../experiments/failures/cold-start.md).
+Status: current. For a node that only reads, it replaces the choice of small pages in [starting cold](../experiments/failures/cold-start.md). A node that both reads and merges has [other thresholds](a-small-node-in-a-burst.md).
 
 ## The problem
 

@@ -29,6 +29,8 @@ So on that machine even a thin sample of plain JSON saved nothing. Dear formats 
 `SamplingTrial` gives sampling five busy seconds, so that its code is compiled and its reservoirs fill. If an event then costs over 95% of what it did exactly, the reader reads exactly, and skips if it must.
 It tries again after a minute. If the CPU has slowed meanwhile, sampling seems to lose, and one exact tick puts that right.
 
+That [went wrong on small nodes](a-small-node-in-a-burst.md), where the verdict was on cold code and outlasted the calm. So a trial now also needs two million events, is forgotten after three calm seconds, and cannot undo a saving that it has seen.
+
 The old rule stays as a first test, so that the large load never pays for a trial.
 
 ## What it does not do
