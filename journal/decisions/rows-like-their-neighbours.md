@@ -27,8 +27,8 @@ A throwaway copy of `weir bench groups` drew one shard's groups from two million
 | 215,390 exact rows, of 11 events on average | 66.9 | | | **49.3** |
 | The first as blocks alone | 19.6 | 19.5 | 19.6 | 19.5 |
 
-**Writing costs about a fifth more CPU.** A row took 320, 366 and 593 ns before, and 397, 398, 404 and 418 now, as each run's best window. The machine was crowded, so the ratio to blocks alone says more: 2.3 became 2.7.
-That is 5 ms for a shard. The three more passes of the sort were lost in the noise: a draft took 18 to 50 ms before, and 25 to 49 now.
+**Writing costs about a fifth more CPU.** A row took 320, 331, 366 and 593 ns before, and 397, 398, 404 and 418 now, as each run's best window. The machine was crowded, so the ratio to blocks alone says more: 2.3 became 2.7.
+That is 5 ms for a shard. The three more passes of the sort were lost in the noise: a draft took 18 to 60 ms before, and 25 to 49 now.
 
 ## On a small trial
 
