@@ -42,6 +42,18 @@ The replay shows when the rule would first have fired, and not what the handover
 In the later run it fires after the fourth close for five partners, and after the fifth and sixth for the other two. That is in calm, at least five windows before the first close that this merger made late.
 In the earlier run it fires after the seventh close for five partners, and after the twelfth for one. The thresholds were chosen on these same two runs, with one slow host between them.
 
+## On real processes
+
+One broker, one reader and two mergers of one core each ran six shards, with `weir firehose pump --partitions=6 --rate=60000 --campaigns=100000`. Busy loops were then started on one merger's core.
+(`scripts/large-load-trial` did not start on four cores.)
+
+| Busy loops | Its first and last commits, ms | Its partner's last, ms | What happened |
+|---|---|---|---|
+| 3 | 312 to 633, and 567 to 1,122 | 342 to 693 | **Nothing moved in seven closes.** Only two counted against it |
+| 8 | 682 to 1,043, and 1,249 to 1,460 | 549 to 687 | Two of three closes counted. Then its heartbeats came late, and the standby took over as from a dead leader |
+
+So the rule is slow to act where a node closes its shards one after another, since its first commit is then early. At full size a merger closes its three at once.
+
 ## Standbys on different nodes
 
 One merger stood by for two of another's three shards, and in an earlier run for all three. A move of a replica now prefers a pair of nodes that share no shard yet (`WorkPlacement`), and two nodes that share two shards lead one each (`EvenLeaders`).
