@@ -51,8 +51,9 @@ One broker, one reader and two mergers of one core each ran six shards, with `we
 |---|---|---|---|
 | 3 | 312 to 633, and 567 to 1,122 | 342 to 693 | **Nothing moved in seven closes.** Only two counted against it |
 | 8 | 682 to 1,043, and 1,249 to 1,460 | 549 to 687 | Two of three closes counted. Then its heartbeats came late, and the standby took over as from a dead leader |
+| 4, with `-XX:ActiveProcessorCount=4`, so that shards close at once | 797 to 957, and 864 to 1,015 | 492 to 635 | **One shard moved 2.5 s after the third slow close,** in a claim of 65 ms. The next three closes ended at 755, 543 and 599 ms, and nothing else moved |
 
-So the rule is slow to act where a node closes its shards one after another, since its first commit is then early. At full size a merger closes its three at once.
+So the rule is slow to act where a node closes its shards one after another, since its first commit is then early. At full size a merger closes its three at once. Each row is one run, and no answer was judged.
 
 ## Standbys on different nodes
 
