@@ -90,7 +90,7 @@ final class FetchScheduler {
     idleCloser.attempt(cursors, nowMs);
     Map<Integer, List<Led>> byLeader = byLeader(cursors, nowMs);
     byLeader.forEach(this::fitUnderFetchQuota);
-    Map<Connection, List<Led>> byConnection = byConnection(byLeader);
+    Map<Connection, List<Led>> byConnection = byConnection(byLeader, nowMs);
     long pauseMs = interval.pauseMs(cursors, byConnection.size(), cursorGroup.decodesAll(), nowMs);
     long nextMs = askWindowEnds(cursors, nowMs);
     boolean isSteady = nextMs == Long.MAX_VALUE && isEachLed(cursors, byLeader);
@@ -192,12 +192,13 @@ final class FetchScheduler {
     all.forEach(each -> cursorGroup.limitSpeed(each.cursor(), share));
   }
 
-  private Map<Connection, List<Led>> byConnection(Map<Integer, List<Led>> byLeader) {
+  private Map<Connection, List<Led>> byConnection(Map<Integer, List<Led>> byLeader, long nowMs) {
     Map<Connection, List<Led>> byConnection = new HashMap<>();
     byLeader.forEach(
         (leader, all) -> {
           if (all.size() > 1) {
-            connectionBalancer.spread(demands(all), way -> !line(new Connection(leader, way)).busy);
+            connectionBalancer.spread(
+                demands(all), way -> !line(new Connection(leader, way)).busy, nowMs);
           }
           for (Led each : all) {
             Connection connection =
@@ -297,7 +298,8 @@ final class FetchScheduler {
     }
   }
 
-  private static void begin(FetchConnectionState connectionState, long nowMs) {
+  private void begin(FetchConnectionState connectionState, long nowMs) {
+    connectionState.idleAtAskMs = cursorGroup.idleMs();
     connectionState.busy = true;
     connectionState.moreWaits = false;
     connectionState.askedMs = nowMs;
@@ -342,6 +344,13 @@ final class FetchScheduler {
     }
     connectionState.moreWaits &= progressed;
     steadyUntilMs = connectionState.moreWaits ? 0 : steadyUntilMs;
+    if (!wasHeldBack
+        && !interval.isUnhurried()
+        && connectionState.provesOverloaded(bytes, cursorGroup.idleMs(), log.nowMs())) {
+      asked.forEach(
+          each -> connectionBalancer.wasSlow(each.led().cursor().partition(), log.nowMs()));
+      steadyUntilMs = 0;
+    }
     if (progressed) {
       connectionState.trustedMs = connectionState.askedMs;
       connectionState.measure(bytes, cursorGroup.roundMs(), log.nowMs());

@@ -79,7 +79,7 @@ final class BacklogLender {
     live.seeksWindowEnds = false;
     if (cursors.stream()
             .allMatch(cursor -> cursor.isOwn() && shedder.rescued.contains(cursor.partition()))
-        || shedder.couldDecodeLess()) {
+        || wouldRatherDecodeLess()) {
       keptUpMs = nowMs;
       return;
     }
@@ -124,6 +124,14 @@ final class BacklogLender {
       live.sendUnheld(nowMs);
       shedder.lentMs = nowMs;
     }
+  }
+
+  /**
+   * Whether sampling its decodes should come before a loan. That is of no use to a reader that
+   * waits for input, and of little with a long tail. Such readers never begin to, or only late.
+   */
+  private boolean wouldRatherDecodeLess() {
+    return shedder.couldDecodeLess() && !isStarved() && !shedder.isLongTailed();
   }
 
   /**

@@ -305,6 +305,11 @@ public final class CursorGroup {
     return shedder.roundMs();
   }
 
+  /** How long in all its reader has waited for input, as of the last tick. */
+  public double idleMs() {
+    return scanners.throughput.idleMs();
+  }
+
   /** How many offsets a cursor gets in one round. */
   public long quota(PartitionCursor cursor) {
     return (long) shedder.quota(cursor);

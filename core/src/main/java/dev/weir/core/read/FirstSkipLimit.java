@@ -88,12 +88,15 @@ final class FirstSkipLimit {
    * shortage. See {@code journal/decisions/the-slowest-reader.md}.
    *
    * @param all the cursors that share the reader's time
+   * @param hasRoom whether the other readers will skip nothing. This skip would then be all that
+   *     spoils the window, so it must save a whole deadline.
    */
   boolean savesTime(
       PartitionCursor cursor,
       List<PartitionCursor> all,
       long doneByMs,
       boolean mergersWait,
+      boolean hasRoom,
       long nowMs) {
     double left = 0;
     for (PartitionCursor each : all) {
@@ -106,7 +109,8 @@ final class FirstSkipLimit {
       double lagMs = 1e3 * waiting / (1 + cursor.eventsPerSecond());
       takesMs = Math.max(takesMs, (double) Math.max(0, cursor.windowEndMs() - nowMs) + lagMs);
     }
-    return takesMs > (double) Math.max(doneByMs - nowMs, mergersWait ? slowerCloseMs() : 0);
+    long worthMs = hasRoom ? schedule.deadlineMs() : slowerCloseMs();
+    return takesMs > (double) Math.max(doneByMs - nowMs, mergersWait ? worthMs : 0);
   }
 
   /** About how much longer a long window takes to close if any of it was skipped. */

@@ -492,7 +492,7 @@ final class LoadShedder {
     return throughput.isLongTailed()
         && !isPaced
         && cursor.windowMs() != skippedWindowMs
-        && !firstSkip.savesTime(cursor, sharing, doneByMs, mergersWait, nowMs);
+        && !firstSkip.savesTime(cursor, sharing, doneByMs, mergersWait, hasRoomFor(cursor), nowMs);
   }
 
   /** The keep probability below which a cursor of few groups skips. */

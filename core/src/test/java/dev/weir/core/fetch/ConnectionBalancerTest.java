@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class ConnectionBalancerTest {
 
   private final ConnectionBalancer connectionBalancer = new ConnectionBalancer();
+  private long nowMs;
 
   @Test
   void aQuietBrokerGetsOneConnection() {
@@ -29,7 +30,7 @@ class ConnectionBalancerTest {
   @Test
   void partitionsReturnToOneConnectionOnceTheirBrokerIsQuiet() {
     List<Integer> ways = settle(300_000, 300_000);
-    connectionBalancer.spread(Map.of(0, 1.0, 1, 1.0), way -> false);
+    connectionBalancer.spread(Map.of(0, 1.0, 1, 1.0), way -> false, nowMs);
 
     assertThat(List.of(connectionBalancer.wayOf(0), connectionBalancer.wayOf(1)))
         .isEqualTo(ways)
@@ -48,16 +49,25 @@ class ConnectionBalancerTest {
 
   @Test
   void aPartitionThatIsBeingFetchedStaysWhereItIs() {
-    connectionBalancer.spread(Map.of(0, 1e6, 1, 1e6), way -> false);
+    connectionBalancer.spread(Map.of(0, 1e6, 1, 1e6), way -> false, nowMs);
 
     assertThat(List.of(connectionBalancer.wayOf(0), connectionBalancer.wayOf(1))).containsOnly(0);
+  }
+
+  @Test
+  void aSlowConnectionSharesItsLoadEvenlyUntilItsBrokerHasLongBeenWell() {
+    connectionBalancer.wasSlow(0, nowMs);
+    assertThat(settle(9000, 9000, 9000, 9000)).containsExactlyInAnyOrder(0, 0, 1, 1);
+
+    nowMs += 60_000;
+    assertThat(settle(9000, 9000, 9000, 9000)).containsOnly(0);
   }
 
   private List<Integer> settle(int... events) {
     Map<Integer, Double> demands = new TreeMap<>();
     IntStream.range(0, events.length).forEach(p -> demands.put(p, (double) events[p]));
     for (int step = 0; step < 100; step++) {
-      connectionBalancer.spread(demands, way -> true);
+      connectionBalancer.spread(demands, way -> true, nowMs);
     }
     return demands.keySet().stream().map(connectionBalancer::wayOf).toList();
   }

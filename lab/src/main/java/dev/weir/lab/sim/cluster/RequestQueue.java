@@ -30,6 +30,7 @@ final class RequestQueue {
   private final ConnectionDirection responses;
   private final Queue<Request> unanswered = new ArrayDeque<>();
   private final Queue<Answered> answered = new ArrayDeque<>();
+  private double sendingUntilMs;
 
   RequestQueue(SimulatedCluster cluster, SimulatedNode node, SimulatedBroker broker) {
     this.cluster = cluster;
@@ -55,6 +56,10 @@ final class RequestQueue {
       Request request = unanswered.remove();
       Response response = request.answer().get();
       double leavesMs = Math.max(reachedMs, (double) nowMs) + node.delayMs() / 2.0;
+      if (broker.id() == 0 && Double.isFinite(node.slowConnectionBytesPerMs)) {
+        double takesMs = (double) response.bytes() / node.slowConnectionBytesPerMs;
+        leavesMs = sendingUntilMs = Math.max(leavesMs, sendingUntilMs) + takesMs;
+      }
       answered.add(new Answered(request, response, responses.send(response.bytes(), leavesMs)));
     }
   }

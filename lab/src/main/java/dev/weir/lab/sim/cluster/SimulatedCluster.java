@@ -156,6 +156,12 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Limits each of the connections on which one node fetches from the first broker. */
+  public void limitConnections(int node, double eventsPerSecond) {
+    nodes().get(node).slowConnectionBytesPerMs =
+        eventsPerSecond * PackedBatch.BYTES_PER_OFFSET / 1e3;
+  }
+
   /** Makes each partial take so much longer to save. It is two writes, one after the other. */
   public void delayPartialsBy(long ms) {
     nodes().stream()

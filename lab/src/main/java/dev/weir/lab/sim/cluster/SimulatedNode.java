@@ -52,6 +52,9 @@ final class SimulatedNode {
   /** Until then its requests for input get no answer, though all its other requests do. */
   long inputSilentUntilMs;
 
+  /** What each of its connections to the first broker carries, as when a socket buffer is small. */
+  double slowConnectionBytesPerMs = Double.POSITIVE_INFINITY;
+
   /** What a fault adds to each round trip. Under TCP, loss is more delay. */
   long delayMs;
 

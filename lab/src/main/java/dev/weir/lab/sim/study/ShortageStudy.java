@@ -73,6 +73,14 @@ public final class ShortageStudy extends Study {
       description = "The share of its CPU that one reader loses, in spells, around each close.")
   private double stolen;
 
+  @Option(
+      names = "--connection",
+      description = "The share of one reader's events that each connection to one broker carries.")
+  private double connection = Double.POSITIVE_INFINITY;
+
+  @Option(names = "--decode-ns", description = "What sampling an event's decode saves, of 600.")
+  private long decodeNs;
+
   @Option(names = "--row-us", description = "What a row costs a merger. 200 makes a close slow.")
   private long rowUs = 3;
 
@@ -126,6 +134,7 @@ public final class ShortageStudy extends Study {
 
   private List<Intake> play(Case one) {
     SimulatedCluster cluster = new SimulatedCluster(blueprint(one));
+    cluster.limitConnections(0, connection * PEAK_OF_A_READER);
     int first = cold ? 0 : CALM_WINDOWS;
     for (long ms = 0; cold && ms < WINDOW_MS / 2; ms += 100) {
       cluster.slowReadersTo(Math.min(1, 0.1 * Math.pow(2, (double) ms / 700)));
@@ -158,7 +167,9 @@ public final class ShortageStudy extends Study {
         new ArrayList<>(
             Collections.nCopies(readers, new SimulatedNodeSpec(cores, 26_000, true, false)));
     machines.add(new SimulatedNodeSpec(2, 1 << 19, false, true));
-    var costs = new CpuCosts(35, 600, 0, 200, 2, 1000 * rowUs, (long) (dearer * EVENT_NS));
+    var costs =
+        new CpuCosts(
+            35, 600 - decodeNs, decodeNs, 200, 2, 1000 * rowUs, (long) (dearer * EVENT_NS));
     SimulationConfig config =
         SimulationConfig.of(
             SimulatedJobs.pacing(95),

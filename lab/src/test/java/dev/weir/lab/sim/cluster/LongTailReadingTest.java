@@ -80,6 +80,21 @@ class LongTailReadingTest {
     assertThat(skipped(cluster)).isZero();
   }
 
+  /** It has CPU to spare, so it never comes to sample its decodes. */
+  @Test
+  void aReaderThatWaitsForOneBrokerLendsBeforeTheClose() {
+    SimulatedCluster cluster = cluster(2, 0.4, WINDOW_MS);
+    cluster.runUntil(2 * WINDOW_MS);
+    assertThat(cluster.witness().marks()).doesNotContainKey(ExercisedEdgeCase.RANGE_LENT);
+    cluster.limitConnections(0, 0.08 * PEAK_OF_A_READER);
+    cluster.runUntil(2 * WINDOW_MS + WINDOW_MS / 2);
+    assertThat(cluster.witness().marks()).containsKey(ExercisedEdgeCase.RANGE_LENT);
+    cluster.runUntil(3 * WINDOW_MS + 2000);
+
+    assertThat(cluster.witness().hasAll(3)).isTrue();
+    assertThat(skipped(cluster)).isZero();
+  }
+
   @Test
   void aReaderThatCanBeDoneBeforeItMustSendReadsOnThoughNobodyHasRoom() {
     SimulatedCluster cluster = cluster(1, 0.8, 3 * WINDOW_MS);
