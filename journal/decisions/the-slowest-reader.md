@@ -1,6 +1,6 @@
 # What should the slowest of forty readers cost a window?
 
-Status: current. It replaces rule 6 of [when to skip](when-to-skip.md), and item 1 of what remained after [losing a zone](losing-a-zone-at-peak.md).
+Status: current. It replaces rule 6 of [when to skip](when-to-skip.md), and item 1 of what remained after [losing a zone](losing-a-zone-at-peak.md). [A later entry](a-slow-connection.md) corrects changes 1 and 4.
 
 **Problem.** In [the sixth run at full size](../runs/full-size-on-the-new-path.md), readers were 50 to 80% busy. Yet six of sixteen windows of bursts skipped under 0.1%, two missed input, and every shard waited 0.8 s for the last partial.
 

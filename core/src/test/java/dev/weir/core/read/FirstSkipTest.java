@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.job.DeadlineSchedule;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A stall has made a reader seem able to read only half of what is left of its window. */
@@ -39,6 +40,27 @@ class FirstSkipTest {
     read(3000, 20_000);
 
     assertThat(firstSkip.mayReadAll(KEEP, 2000, 8000)).isTrue();
+  }
+
+  @Test
+  void aLagOfHalfTheDeadlineIsNotWorthTheOnlySkipOfAClusterWithRoom() {
+    warmUp();
+    var schedule = new DeadlineSchedule(Toy.COMPILED.job());
+    long startMs = Toy.window(0);
+    long endMs = schedule.endMs(startMs);
+    var cursor =
+        new PartitionCursor(
+            0, schedule.windowLengthMs(), new Checkpoint(startMs, 0, true, startMs));
+    long lagMs = schedule.deadlineMs() / 2;
+    for (long ms = 0; ms <= lagMs; ms += lagMs / 10) {
+      cursor.growth.sawEnd(30 * ms, endMs - lagMs + ms);
+    }
+    List<PartitionCursor> all = List.of(cursor);
+
+    assertThat(firstSkip.savesTime(cursor, all, endMs, true, false, endMs)).isTrue();
+    assertThat(firstSkip.savesTime(cursor, all, endMs, true, true, endMs)).isFalse();
+    // Mergers that do not wait would lack its input.
+    assertThat(firstSkip.savesTime(cursor, all, endMs, false, true, endMs)).isTrue();
   }
 
   private void warmUp() {
