@@ -135,6 +135,7 @@
 - [Bare Avro went unread beside a source with a registry (VALUES-6, TABLES-10)](formats/bare-avro-beside-registry.md)
 - [A deeply nested Protobuf schema ended the node](formats/deep-schema.md)
 - [`each` summed Debezium's mark for an array that was not sent](formats/each-sums-an-unsent-array.md)
+- [An Avro union's scalar branch on the way to `each` passed for an empty list](formats/each-through-a-union.md)
 - [`unique` compared ids that no producer had written (OTHERS-1, OTHERS-9)](formats/ids-that-were-not-written.md)
 - [A late schema was forgotten (J-9), and one that no node saw is junk (J-17, J-29)](formats/late-schema-forgotten.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](formats/late-schema-totals.md)
@@ -204,6 +205,7 @@
 - [Very long names ended every gateway (STRESS-4)](gateway/long-names-ended-gateways.md)
 - [A token for a year was accepted on its last day (J-51)](gateway/long-token-on-its-last-day.md)
 - [Before Kafka 4, a gateway could serve an aborted result (MARKER-1)](gateway/lost-abort-marker.md)
+- [A table whose history was refused or lost lacked expired rows, and did not say so](gateway/lost-history-lacked-rows.md)
 - [Rollups that Kafka lost were not made again](gateway/lost-rollups-not-made-again.md)
 - [The dashboard said more than the API did](gateway/misleading-dashboard.md)
 - [A breakdown's total was exact and a third too low (GATEWAY-2)](gateway/nameless-parts.md)
@@ -289,7 +291,9 @@
 - [`weir doctor` asked for the example's topic](kafka/doctor-asked-for-the-example.md)
 - [An election during a restart of Weir needed an operator](kafka/election-while-down.md)
 - [RECORD-3 and 4: commands read to a deposed leader's end](kafka/ends-from-deposed-leader.md)
+- [A result was exact a moment before its time fell into doubt](kafka/exact-before-its-doubt.md)
 - [A split stopped an export for over a minute](kafka/export-waits-in-a-split.md)
+- [A merger stopped for good on a fetch of zeros](kafka/fetch-of-zeros.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](kafka/first-batch.md)
 - [A forced election left no doubt if no broker restarted (J-25)](kafka/forced-election-unwatched.md)
 - [One gzip batch of 160 kB ended a node](kafka/gzip-members.md)
@@ -332,6 +336,7 @@
 ## Low-priority
 
 - [A query of low priority called a window exact though its input was lost](low-priority/exact-over-lost-input.md)
+- [An inexact row of low priority had the next live window recounted](low-priority/needless-recount.md)
 - [An event that was invalid only at low priority had no dead letter](low-priority/no-dead-letter.md)
 - [One stuck source stopped every query of low priority](low-priority/one-source-stopped-all.md)
 - [Recounts that a query of low priority was owed could be forgotten](low-priority/owed-recounts-dropped.md)
@@ -542,6 +547,7 @@
 - [`weir verify` called the least decimal invalid](testing/verifier-refused-the-least-decimal.md)
 - [`weir verify` failed right runs while the registry was away, and after a `HOP` was changed](testing/verify-fails-right-runs.md)
 - [`weir verify` took a record over 16 MiB for valid (INPUT-1)](testing/verify-long-record.md)
+- [`weir verify` passed a wrong recount if its bound was narrow](testing/verify-passed-a-narrow-miss.md)
 
 ## Time
 

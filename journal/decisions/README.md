@@ -6,6 +6,8 @@
 
 - [A large merger's heap is grown and touched between closes](a-mergers-heap.md)
 - [What belongs in the manual, the demo and a release?](a-short-manual.md)
+- [What should one slow connection cost a window?](a-slow-connection.md)
+- [What widened a small node's bounds in a burst?](a-small-node-in-a-burst.md)
 - [What must stop growing before a thousand nodes are run?](a-thousand-nodes.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [The example bot tests a silence with a few bids](bot-tests-a-silence.md)
@@ -22,6 +24,7 @@
 - [Who deletes old results?](deleting-what-is-saved.md)
 - [The engine's shape](engine.md)
 - [Do the bounds hold?](estimator.md)
+- [A reader's partitions are spread evenly over its brokers](even-links.md)
 - [How totals by step reach a warehouse](export-by-step.md)
 - [A fetch client of Weir's own](fetch-client.md)
 - [A lookup table that follows a compacted topic](followed-tables.md)
@@ -60,6 +63,7 @@
 - [Regions are added by the gateway that is asked, from whole parts](regions.md)
 - [Totals by replicate sums](replicate-sums.md)
 - [A tail's rows come in the order of their counts](rows-in-order-of-counts.md)
+- [Rows like their neighbours, and fewer copies in a close](rows-like-their-neighbours.md)
 - [From a result's columns straight to a few batches](rows-to-batches.md)
 - [A reader samples events only while that is seen to save time](sampling-on-trial.md)
 - [A record with several events is cut into values that the one decoder reads](several-events-in-a-record.md)
@@ -67,13 +71,16 @@
 - [A source that falls silent](silent-sources.md)
 - [A simulator](simulator.md)
 - [When may a client give a request up?](slow-requests.md)
+- [Smaller cells: a name's digits go as a number, and one event's value goes once](smaller-cells.md)
 - [A load writes the first chapter of each table's history](tables-in-a-move.md)
 - [A long window stays on time when its merger is cold, or dies](taking-over-a-long-window.md)
 - [Removing the tap](tap-removed.md)
+- [A slow merger hands its shards to their standbys](the-slowest-merger.md)
 - [What should the slowest of forty readers cost a window?](the-slowest-reader.md)
 - [One judge of the tolerance, in items](tolerance.md)
 - [What may be trusted of Kafka?](trusting-kafka.md)
 - [A suite for twelve minutes: less CPU for each test, and admission by CPU](twelve-minute-suite.md)
+- [How many replicas do partials need, and on which brokers?](two-replicas-for-partials.md)
 - [How a query counts each event once](unique.md)
 - [What unread input costs](unread-input.md)
 - [Late and invalid events in totals and bills](unused-events.md)

@@ -17,6 +17,7 @@
 - [The first runs of the rebuilt reader, merger and close](first-runs-of-the-new-path.md)
 - [The large load at full size, once small skips are gone](full-size-after-the-tail.md)
 - [The large load at full size, on the rebuilt path](full-size-on-the-new-path.md)
+- [The large load at full size, with smaller partials](full-size-with-smaller-partials.md)
 - [Kestrel's whole burst](full-size.md)
 - [What did independent tests find in 0.3.0, and in its fixes?](independent-tests-of-0-3-0-and-its-fixes.md)
 - [Several sources and followed tables, attacked](inputs-attacked.md)
