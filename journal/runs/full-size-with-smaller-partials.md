@@ -65,3 +65,7 @@ The layout is [the seventh run's](full-size-after-the-tail.md), on EPYC processo
 - `deploy/hosts/timetable` makes the table from the status topic, `usage` and the clients' output. `firehose partials` weighs the partials.
 
 The first run took 194 core-hours. About 25 of those went on a start script that waited for its own broker.
+
+## The second run
+
+**Questions,** written before it. With even links, earlier lending, smaller rows and a slow merger's shards moved, is every window of three bursts exact and on time? Do mergers still pause for over 200 ms?
