@@ -69,3 +69,16 @@ The first run took 194 core-hours. About 25 of those went on a start script that
 ## The second run
 
 **Questions,** written before it. With even links, earlier lending, smaller rows and a slow merger's shards moved, is every window of three bursts exact and on time? Do mergers still pause for over 200 ms?
+
+The machines that came were of the older kind, without AVX-512, on which [the eighth run](full-size-after-the-tail.md#8-older-processors) took 6.4 to 19 s and skipped. So `b08fbd8ad` ran only one burst there, of 37 to 38M events/s, and no value was judged.
+**Nothing was skipped or missing, and a client had the last rows after 1,787, 2,690, 3,540 and 1,800 ms.** Readers computed for 0.74 of their core. It took 84 core-hours.
+
+- **Slow mergers gave their shards up.** Two had hosts that took 1.4 to 1.7 cores, and four shards had left them by the burst's first close. One of the two still had a shard, and was 0.6 s behind all others in the second window.
+- The longest collection took 197 ms.
+- **Help that overlaps is now the largest cost.** In the second window, idle readers began at 0.63 s on what two slow ones still owed. The owners were saved by 0.86 s and their rivals by 0.82 to 1.02, and shards were merged at 1.05 to 1.55 s.
+  In the third, a reader stalled for a moment 0.7 s before the close, and was rescued. All owners were saved by 0.73 s, but shards then asked for seven of its partitions again, which were saved by 1.38 s.
+  Mergers used about twice their usual CPU in both. That they added the window again is a guess, since nothing logs it.
+
+## The third run
+
+**Question,** written before it. The second run's, on processors like the first run's.
