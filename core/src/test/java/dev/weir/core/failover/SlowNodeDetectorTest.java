@@ -186,7 +186,7 @@ class SlowNodeDetectorTest {
     for (int shard = 0; shard < leaderFirst.size(); shard++) {
       Replica leader = leaderFirst.get(shard).get(0);
       workedMs[leader.node()] += SHARD_MS * slownessOfNode.applyAsInt(leader.node());
-      long waitedMs = READ_MS + delayOfShardMs.applyAsInt(shard) + random.nextInt(40);
+      long waitedMs = (long) READ_MS + delayOfShardMs.applyAsInt(shard) + random.nextInt(40);
       commits.add(new Commit(leader.share(), endMs + waitedMs + workedMs[leader.node()]));
     }
     commits.sort(Comparator.comparingLong(Commit::atMs));
