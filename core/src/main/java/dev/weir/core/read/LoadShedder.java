@@ -49,10 +49,6 @@ final class LoadShedder {
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
   private static final double USUAL_LAG = 0.33;
 
-  // A cursor that skips nearly everything keeps the lesser of these in reserve.
-  private static final double RESERVED_SHARE = 1 / 3.0;
-  private static final double RESERVED_ROUNDS = 2.5;
-
   /**
    * The fewest record batches that a turn reads, since each turn also fetches about a batch and a
    * half that it does not use.
@@ -518,8 +514,7 @@ final class LoadShedder {
     }
     double leftMs = Math.max(leftMs(cursor, nowMs), patienceMs(cursor, nowMs));
     double soonMs = Math.min(leftMs, (double) schedule.readerLagMs());
-    double keep =
-        Math.max(least, readableShare(cursor, leftMs - reserveMs(cursor, leftMs, nowMs), nowMs));
+    double keep = Math.max(least, readableShare(cursor, leftMs, nowMs));
     if (hasFixedDue(cursor) || leftMs == soonMs || !isSkipping(cursor, nowMs)) {
       return keep;
     }
@@ -528,20 +523,6 @@ final class LoadShedder {
     double withinMs = Math.max(OLDEST_BACKLOG * soonMs - ageMs, 0.7 * ageMs);
     double lasting = cursor.timeShare.share * efficiency(cursor, nowMs) * lastingSpeed(cursor);
     return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
-  }
-
-  /**
-   * The part of its time that a cursor which skips does not count on. Its last rounds are short and
-   * so slower, and whatever its forecasts have hoped for in vain must be made up in them. See
-   * {@code journal/decisions/a-small-node-in-a-burst.md}.
-   */
-  private double reserveMs(PartitionCursor cursor, double leftMs, long nowMs) {
-    if (!isSkipping(cursor, nowMs) || hasFixedDue(cursor)) {
-      return 0;
-    }
-    double skippedShare = Math.max(0, 1 - readableShare(cursor, leftMs, nowMs));
-    return skippedShare
-        * Math.min(RESERVED_SHARE * leftMs, RESERVED_ROUNDS * (double) schedule.roundMs());
   }
 
   /** The share of the rest of its window that a cursor can read in some time, as it reads now. */

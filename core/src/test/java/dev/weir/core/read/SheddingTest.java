@@ -45,7 +45,6 @@ class SheddingTest {
   private long pauseMs;
   private long halfSpeedUntilMs;
   private long slowLinkUntilMs;
-  private long halfSpeedBeforeEachEndMs = Long.MIN_VALUE;
   private long fetchedOffsets;
   private long ids;
 
@@ -83,26 +82,6 @@ class SheddingTest {
     long offsets = IntStream.range(0, PARTITIONS).mapToLong(p -> firstOffset(p, WINDOWS)).sum();
     assertThat((double) eventsRead() / (double) offsets).isBetween(0.16, 0.22);
     assertThat(fetchedOffsets).isLessThan(offsets / 4);
-    assertOnTime();
-  }
-
-  @Test
-  void theEndOfAWindowIsNotSampledFarMoreThinlyThoughItsRoundsAreSlower() {
-    halfSpeedBeforeEachEndMs = 500;
-    play(new Random(1), 0, 0.2);
-
-    double skipped = 0;
-    double weightedOdds = 0;
-    double read = 0;
-    for (Partial partial : partials()) {
-      for (var range : partial.ranges()) {
-        read += (double) range.read();
-        skipped += (double) range.skipped();
-        weightedOdds += (double) (range.read() + range.skipped()) * range.odds();
-      }
-    }
-    // A total's variance follows the mean odds, which are least if all ranges keep the same share.
-    assertThat(weightedOdds / (read + skipped)).isLessThan(1.1 * skipped / read);
     assertOnTime();
   }
 
@@ -305,9 +284,7 @@ class SheddingTest {
       for (PartitionCursor cursor : live.ready()) {
         begunMs.putIfAbsent(cursor.windowMs(), (long) nowMs);
         double tookMs = (double) fetch(reader, live, cursor) / (speed * EVENTS_PER_MS);
-        boolean isEnding =
-            (double) cursor.windowEndMs() - nowMs < (double) halfSpeedBeforeEachEndMs;
-        tookMs *= nowMs < halfSpeedUntilMs || isEnding ? 2 : 1;
+        tookMs *= nowMs < halfSpeedUntilMs ? 2 : 1;
         busyMs += tookMs;
         nowMs += tookMs * (nowMs < slowLinkUntilMs ? 1.7 : 1);
         if (nowMs >= pauseAtMs) {
