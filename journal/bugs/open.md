@@ -49,7 +49,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 
 | Id | Symptom |
 |---|---|
-| J-34, K-24, K-34 | [The large load is late](../runs/full-size-after-the-tail.md), and light skipping takes most spend off its target |
+| J-34, K-24, K-34 | [The large load is late](../runs/full-size-with-smaller-partials.md#what-stands-in-the-way) behind one slow broker or reader, or help that overlaps, and light skipping takes most spend off its target |
 | K-23 | [A thousand nodes collapse](../runs/a-thousand-nodes.md). Not run since [slow requests are kept](../decisions/slow-requests.md) |
 | J-37 | A frozen broker [held composed windows](../experiments/failures/composers-coordinator.md) for 20 s. No freeze is known to bring it on: in 11 simulated ones, they came within 0.3 s of the broker's return |
 | J-47 | Some windows were late, and were never traced. In 42 simulated kills and freezes of a node near a close, the slowest result took 0.75 s |

@@ -5,6 +5,7 @@
 ## Current
 
 - [A large merger's heap is grown and touched between closes](a-mergers-heap.md)
+- [Should a cursor that skips keep time in reserve?](a-reserve-for-the-windows-end.md)
 - [What belongs in the manual, the demo and a release?](a-short-manual.md)
 - [What should one slow connection cost a window?](a-slow-connection.md)
 - [What widened a small node's bounds in a burst?](a-small-node-in-a-burst.md)

@@ -35,6 +35,7 @@
 - [A second reading of the tests that changed after `62c35477`, and of those eased before it](review-of-tests-changed-after-0-3-0.md)
 - [A review of the tests that changed with the work on faults at peak](review-of-tests-for-faults-at-peak.md)
 - [A review of the tests that changed after `cf026fb1`](review-of-tests-for-format-6.md)
+- [A review of the tests that changed with the faster close](review-of-tests-for-the-faster-close.md)
 - [A review of the tests that changed with the new main path](review-of-tests-for-the-new-path.md)
 - [A second reading of the tests that changed after `23395602e`](review-of-the-last-changed-tests.md)
 - [Scaling out on separate machines](scale.md)
@@ -50,6 +51,7 @@
 - [Trying to break moves, totals by step, copies in doubt and regions](trying-moves-steps-and-regions.md)
 - [Trying to break the reading of other programs' input](trying-other-programs-input.md)
 - [Trying to break overloaded mergers, mixed builds and the refusal of topics](trying-overload-and-mixed-builds.md)
+- [An independent test of smaller partials, two replicas and reordered rows](trying-smaller-partials.md)
 - [Trying to break the rules on doubt, cuts and unused events](trying-the-three-rules.md)
 - [Trying to break the upgrade to format 6](trying-the-upgrade.md)
 - [Upgrading a running `a85f4f5d`](upgrade-trial.md)
