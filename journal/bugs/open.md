@@ -59,7 +59,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-25 | One node does all the work of `unique` and low priority |
 | K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
 | K-28 | Every start parses every version |
-| K-33 | [Bounds in overload are wider](../runs/benchmarks-of-0-3-0.md) than at `cf026fb1` |
+| K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
 | K-36 | A broker's death made three windows of five late. Since slow requests are kept, [single runs at peak were worse](../runs/after-a-slowdown.md), for a cause that is not traced |
 | SLOW-1 | One connection that is dropped in silence [is kept for 15 s](../decisions/slow-requests.md). A claim or commit that waits over 5 s still fails |
 | K-44 | `regions=all` is stale with very many groups |

@@ -1,6 +1,6 @@
 # What widened a small node's bounds in a burst?
 
-Status: current.
+Status: current. **Most of the loss with hashed keys is won back. Spread keys and good capacity still fall short.**
 
 **Problem.** In [the benchmarks of 0.3.0](../runs/benchmarks-of-0-3-0.md), bounds under overload were wider than at `cf026fb1` in all twelve pairs (K-33). The same sample gives the same bound, so the node read less, or less evenly.
 
@@ -65,6 +65,46 @@ The simulator has no such noise. `weir simulate stragglers --parts cpu-ladder --
 | That reserve, and change 5 | 3.84, 10.8 | 0.75, 3.40 |
 | Changes 4 to 6 | 4.05, 10.2 | 0.75, 2.58 |
 
+## Where it stands
+
+These are three runs each, as above. "Before" is the same build with the six changes undone.
+
+| Keys | Build | 0.3 CPUs | 0.6 CPUs |
+|---|---|---|---|
+| Hashed | `cf026fb1` | 5.64 5.39 3.65; 7.2 | 1.59 0.82 0.77; 2.7 |
+| | Before | 6.33 6.52 4.10; 8.7 | 5.86 1.64 1.15; 6.1 |
+| | **All changes** | 5.56 4.63 **3.72**; 5.9 | 0.89 0.79 0.76; 1.1 |
+| Hashed, on another host | `cf026fb1` | 6.86 5.26 3.46; 7.8 | 1.10 2.21 0.86; 2.8 |
+| | **All changes** | Not run | **2.03** 0.80 0.86; 2.2 |
+| | Without `FreqInlineSize` | 4.29 3.92 4.35; 5.5 | 1.18 1.66 0.77; 2.1 |
+| | Without change 3 | 4.27 3.64 3.58; 5.4 | 2.27 0.87 0.90; 3.2 |
+| Spread | `cf026fb1` | 5.60 4.81 4.47; 6.1 | 2.43 2.04 2.09; 2.4 |
+| | Without `FreqInlineSize` | **5.91 5.26 4.76**; 6.0 | **3.24 2.20** 1.99; 3.2 |
+| | Without change 3 | 5.75 5.31 4.58; 6.2 | Not run |
+
+None of these missed input. On a crowded, slower machine, one node with 0.3 CPUs missed some in one window, with changes 1 to 3 and the first reserve.
+
+| Runs that were good, with hashed keys | 1.05 CPUs | 1.1 | 1.2 |
+|---|---|---|---|
+| `cf026fb1` | 1 of 3 | 3 of 3 | 6 of 6 |
+| All changes | 0 of 3 | 0 of 3 | 4 of 6 |
+
+On 1.1 CPUs the other threads took 2.0 s of the burst, against 1.6, and the readers got 24.6 s against 25.2. Without change 3, C2 took up to 2.8 s of a burst, and with it at most 0.25.
+
+## What it costs
+
+Only a node that both reads and merges has new flags. These are medians of three runs, side by side on the quiet machine, before and after.
+
+| Case | Before | After |
+|---|--:|--:|
+| `bench groups`, warm: ns to scan an event; to close a row; to write it as JSON | 301; 239; 386 | 288; 230; 356 |
+| With `--groups 500000 --unkeyed 0.5 --keep 0.3`: the same | 274; 1,330; 683 | **335**; 1,241; 633 |
+| `bench inputs --windows 2`, batches of 33: ns an event | 1,628 | 1,553 |
+| Batches of 5. The load fell behind in every run, so this is weak | 2,964 | 2,801 |
+| `bench overload --cold` on 0.61 CPUs: C1 and C2 before the burst, s | 3.4 and 4.6 | 4.5 and 2.8 |
+
+So **ranges of very many groups take a fifth longer to scan** on such a node. `FreqInlineSize` does that, but without it C2 took 0.7 s of some bursts. In one cold start of three, one window was late and missed input, both before and after. At `cf026fb1` none did.
+
 ## What lost
 
 | Option | Why |
@@ -84,3 +124,4 @@ The simulator has no such noise. `weir simulate stragglers --parts cpu-ladder --
 ## What remains
 
 The other threads still take a fifth of a node with 0.3 CPUs. No one of them takes over a tenth of that, and most are timers by which faults are noticed.
+They take 0.2 to 0.4 s more of a burst than at `cf026fb1`, which is about half of the gap in what is read. The rest was not traced, nor was the wider first window with spread keys.
