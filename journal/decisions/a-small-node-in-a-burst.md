@@ -1,6 +1,6 @@
 # What widened a small node's bounds in a burst?
 
-Status: current. **Most of the loss with hashed keys is won back. Spread keys and good capacity still fall short.**
+Status: current. **Most of the loss with hashed keys is won back. Spread keys and good capacity still fall short.** Change 4 was [taken back](a-reserve-for-the-windows-end.md) after these runs, so "all changes" is no longer the product.
 
 **Problem.** In [the benchmarks of 0.3.0](../runs/benchmarks-of-0-3-0.md), bounds under overload were wider than at `cf026fb1` in all twelve pairs (K-33). The same sample gives the same bound, so the node read less, or less evenly.
 

@@ -3,7 +3,7 @@
 **The worst window still has 0% of spend on time within ±1%, for a target of 99%.** The close no longer waits for the bytes of partials, and the last build skipped nothing in 16 windows of bursts, on two sets of machines.
 But only 4 of those 16 reached a client within 2 s. On the same machines as 12 of them, `62c35477` had 3 of 8, and the new build 2 of 12. [What stands in the way](#what-stands-in-the-way) is the slowest broker's host.
 
-No exact value was wrong in any window that was judged. The three runs took **441 core-hours**, which is the round's total. Each is one run, on shared hosts and a tunnelled network.
+No exact value was wrong in any window that was judged. The three runs took **441 core-hours**, which is the round's total. Benchmarks on the quiet machine took about 50. Each figure is from one run, on shared hosts and a tunnelled network.
 
 ## The first run
 
@@ -145,3 +145,7 @@ The layout is [the seventh run's](full-size-after-the-tail.md), on EPYC processo
 - `deploy/hosts/timetable` makes the table from the status topic, `usage` and the clients' output. `firehose partials` weighs the partials.
 
 The first run took 194 core-hours. About 25 of those went on a start script that waited for its own broker. `weir prepare` takes over half a minute on some of these machines, so run it for one build only.
+
+## After a slowdown
+
+The outside cases `collapse/resent_partials`, `collapse/resent_plans` and `history/one_link` held on `bcf8f32a6`, once each, on nine cores. Their controls were not run.
