@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A late event comes once a part of the job has been retired. */
 class LateEventsAfterChangesIT {
@@ -119,17 +120,34 @@ class LateEventsAfterChangesIT {
 
   @Test
   void orInARecordThatOnlyALaterLimitOnItemsAllows() throws Exception {
+    sendALongLateRecordAfterRaisingTheLimit("sales:");
+
+    assertThat(bill()).contains("There is no bill", "5 events are left out");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BILL-ITEMS, a bill misses a long late record once its query is gone",
+      withExceptions = AssertionError.class)
+  void evenIfTheVersionWithThatLimitLacksTheQuery() throws Exception {
+    sendALongLateRecordAfterRaisingTheLimit("orders:");
+
+    assertThat(bill()).contains("There is no bill");
+  }
+
+  private void sendALongLateRecordAfterRaisingTheLimit(String laterQuery) throws Exception {
     String made = "fields: {made: {type: timestamp}}";
     apply(site.jobText().replace(made, "each: line\n    max_items: 2\n    " + made));
     long firstMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
     windowMs = (firstMs / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
     site.awaitWindowsPast(windowMs + 2 * Site.WINDOW_MS);
-    apply(site.jobText().replace(made, "each: line\n    max_items: 9\n    " + made));
+    apply(
+        site.jobText()
+            .replace("sales:", laterQuery)
+            .replace(made, "each: line\n    max_items: 9\n    " + made));
     node.stop(Site.PATIENCE);
 
     send("{\"made\":%d}\n".formatted(windowMs).repeat(5));
-
-    assertThat(bill()).contains("There is no bill", "5 events are left out");
   }
 
   @Test
