@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.kafka.common.config.types.Password;
 
 /** Says why a Kafka client could not be made. Kafka wraps the reason in several exceptions. */
 final class ClientFault {
@@ -69,13 +71,17 @@ final class ClientFault {
     Stream<String> whole =
         settings.keySet().stream()
             .filter(name -> name.equals(JAAS) || SECRET_SETTING.matcher(name).matches())
-            .map(name -> String.valueOf(settings.get(name)).strip());
+            .map(name -> textOf(settings.get(name)).strip());
     Stream<String> inJaas =
-        JAAS_SECRET.matcher(String.valueOf(settings.get(JAAS))).results().map(ClientFault::valueOf);
+        JAAS_SECRET.matcher(textOf(settings.get(JAAS))).results().map(ClientFault::valueOf);
     return Stream.concat(whole, inJaas)
         .filter(secret -> !secret.isEmpty())
         .sorted(Comparator.comparingInt(String::length).reversed())
         .toList();
+  }
+
+  private static String textOf(Object setting) {
+    return setting instanceof Password parsed ? parsed.value() : Objects.toString(setting, "");
   }
 
   private static String valueOf(MatchResult option) {

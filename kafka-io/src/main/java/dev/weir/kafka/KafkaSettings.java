@@ -113,6 +113,7 @@ public final class KafkaSettings {
 
   public Map<String, Object> with(Map<String, ?> required) {
     Map<String, Object> all = new HashMap<>(DEFAULTS);
+    all.putAll(PatientLogin.defaultsFor(fromUser));
     all.putAll(fromUser);
     all.put("bootstrap.servers", bootstrap);
     all.putAll(required);
@@ -185,14 +186,19 @@ public final class KafkaSettings {
     } catch (AuthenticationException refusal) {
       throw new SetupException(
           "Cannot authenticate with Kafka at %s (%s). Check the TLS and SASL settings in --kafka-config."
-              .formatted(bootstrap, refusal.getMessage()),
+              .formatted(bootstrap, PatientLogin.lackOfToken().orElse(refusal.getMessage())),
           refusal);
     } catch (RetriableException e) {
       // Kafka's own message names no address, and no remedy.
     }
     throw new TimeoutException(
-        "Cannot reach Kafka at %s. Check --bootstrap, and pass --kafka-config if it needs TLS or SASL."
-            .formatted(bootstrap));
+        PatientLogin.lackOfToken()
+            .map(
+                "Cannot sign in to Kafka, since the identity provider gives no token (%s)."
+                    ::formatted)
+            .orElse(
+                "Cannot reach Kafka at %s. Check --bootstrap, and pass --kafka-config if it needs TLS or SASL."
+                    .formatted(bootstrap)));
   }
 
   /**

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client signs in to Kafka with OAuth while its identity provider answers 503. */
 class ProviderOutageTest {
@@ -48,9 +47,6 @@ class ProviderOutageTest {
 
   /** A starting node waits out a retriable error, and exits at a mistake in its setup. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: OTHERS-6, an outage of the identity provider ends a node",
-      withExceptions = AssertionError.class)
   void theOutageIsNotTakenForAMistakeInTheSettings() {
     Map<String, String> settings =
         Map.of(

@@ -2,6 +2,7 @@ package dev.weir.lab.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -17,6 +18,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -26,12 +28,15 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,7 +61,7 @@ class SaslMechanismsIT {
     RSAKey key = new RSAKeyGenerator(2048).keyID("only").generate();
     var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     serve(provider, "/keys", new JWKSet(key).toString());
-    serve(provider, "/token", "{\"access_token\":\"%s\"}".formatted(tokenBy(key)));
+    serve(provider, "/token", "{\"access_token\":\"%s\"}".formatted(tokenBy(key, 3600)));
     provider.start();
     String url = "http://127.0.0.1:" + provider.getAddress().getPort();
     String allowed = "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=";
@@ -90,6 +95,99 @@ class SaslMechanismsIT {
           (mechanism, query) -> assertThat(Site.succeed(query)).as(mechanism).contains(",7,7,7"));
     } finally {
       provider.stop(0);
+    }
+  }
+
+  /** Brokers here ask every connection to sign in again, and allow an expired token no grace. */
+  @Test
+  void aNodeWaitsOutAFailingProviderAndEndsOnlyAtItsRefusal() throws Exception {
+    RSAKey key = new RSAKeyGenerator(2048).keyID("only").generate();
+    var status = new AtomicInteger(503);
+    var failures = new AtomicInteger();
+    var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    serve(provider, "/keys", new JWKSet(key).toString());
+    provider.createContext(
+        "/token",
+        exchange -> {
+          try (exchange) {
+            int now = status.get();
+            String json =
+                now == 200 ? "{\"access_token\":\"%s\"}".formatted(tokenBy(key, 6)) : "{}";
+            failures.addAndGet(now == 200 ? 0 : 1);
+            exchange.sendResponseHeaders(now, json.length());
+            exchange.getResponseBody().write(json.getBytes(UTF_8));
+          } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+          }
+        });
+    provider.start();
+    String url = "http://127.0.0.1:" + provider.getAddress().getPort();
+    String allowed = "-Dorg.apache.kafka.sasl.oauthbearer.allowed.urls=";
+    Path file =
+        Files.writeString(
+            folder.resolve("client.properties"),
+            """
+            security.protocol=SASL_PLAINTEXT
+            sasl.mechanism=OAUTHBEARER
+            sasl.jaas.config=%s clientId="weir" clientSecret="horse";
+            sasl.login.callback.handler.class=%soauthbearer.OAuthBearerLoginCallbackHandler
+            sasl.oauthbearer.token.endpoint.url=%s/token
+            sasl.login.retry.backoff.ms=0
+            sasl.login.retry.backoff.max.ms=1000
+            """
+                .formatted(OAUTH, SECURITY, url));
+    try (LocalKafka kafka =
+        LocalKafka.in(folder.resolve("kafka"))
+            .heap("256m")
+            .jvmFlag(allowed + url + "/keys")
+            .configure(
+                (address, settings) -> {
+                  addListener(settings, url + "/keys");
+                  settings.put("connections.max.reauth.ms", "3600000");
+                  settings.put("sasl.oauthbearer.clock.skew.seconds", "0");
+                })
+            .start()) {
+      prepare(kafka);
+      try (ChildProcess node =
+          ChildProcess.start(
+              InstallDirectory.weir(
+                  "run",
+                  "--bootstrap=" + secured,
+                  "--kafka-config=" + file,
+                  "--data-dir=" + folder.resolve("data"),
+                  "--roles=reader,merger"),
+              Map.of("WEIR_JAVA_OPTS", "-Xmx384m " + allowed + url + "/token"),
+              folder.resolve("node.log"))) {
+        for (int outage : List.of(503, 404)) {
+          // The second request comes 10 s after the first, so the token has expired by then.
+          failures.set(0);
+          status.set(outage);
+          awaitOf(node, () -> failures.get() >= 2);
+          long before = resultsEnd(kafka);
+          status.set(200);
+          awaitOf(node, () -> resultsEnd(kafka) > before);
+        }
+
+        status.set(401);
+        await().atMost(Site.PATIENCE).until(() -> !node.isAlive());
+        assertThat(folder.resolve("node.log")).content().contains("response code 401");
+      }
+    } finally {
+      provider.stop(0);
+    }
+  }
+
+  private void awaitOf(ChildProcess node, BooleanSupplier condition) throws IOException {
+    await().atMost(Site.PATIENCE).until(() -> !node.isAlive() || condition.getAsBoolean());
+    assertThat(node.isAlive()).as(Files.readString(folder.resolve("node.log"))).isTrue();
+  }
+
+  private static long resultsEnd(LocalKafka kafka) {
+    var results = new TopicPartition("weir.results", 0);
+    try (var consumer = kafka.settings().consumer(Map.of())) {
+      return consumer.partitionsFor(results.topic()).isEmpty()
+          ? 0
+          : consumer.endOffsets(List.of(results)).get(results);
     }
   }
 
@@ -147,7 +245,7 @@ class SaslMechanismsIT {
     settings.put("sasl.oauthbearer.expected.issuer", "provider");
   }
 
-  private static String tokenBy(RSAKey key) throws JOSEException {
+  private static String tokenBy(RSAKey key, int lifeSeconds) throws JOSEException {
     var token =
         new SignedJWT(
             new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),
@@ -156,7 +254,7 @@ class SaslMechanismsIT {
                 .audience("kafka")
                 .subject("weir")
                 .issueTime(Date.from(Instant.now()))
-                .expirationTime(Date.from(Instant.now().plusSeconds(3600)))
+                .expirationTime(Date.from(Instant.now().plusSeconds(lifeSeconds)))
                 .build());
     token.sign(new RSASSASigner(key));
     return token.serialize();
