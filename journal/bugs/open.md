@@ -5,8 +5,6 @@
 
 | Id | Symptom | Test |
 |---|---|---|
-| OTHERS-6 | An outage of the identity provider ends every node | `ProviderOutageTest`, at a start |
-| OTHERS-10 | Alerts, exports and late marks ignore `results_codec` | `ExportIT` |
 | AUDIT-10 | [Results are late](kafka/slow-fetch.md) on a link that slows | `SlowLinkTest` |
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |

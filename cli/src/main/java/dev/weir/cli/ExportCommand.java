@@ -19,8 +19,10 @@ import dev.weir.engine.node.TopicClashes;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicPolicyProbe;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.probe.ProvenAdmin;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -30,6 +32,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -143,7 +146,8 @@ final class ExportCommand implements Runnable {
                     1,
                     query,
                     turn,
-                    (group, id) -> new StepTopic(kafka, target, group, id, turn))) {
+                    (group, id) ->
+                        new StepTopic(kafka, target, group, id, turn, exporter.codec()))) {
               exporter.run(topic);
             }
           });
@@ -211,13 +215,17 @@ final class ExportCommand implements Runnable {
     int replicas =
         describe(admin, jobOptions.topics().results()).partitions().get(0).replicas().size();
     try {
-      NewTopic topic =
-          new NewTopic(into, partitions, (short) replicas)
-              .configs(
-                  step == null
-                      ? Map.of(TopicSpec.FLUSH, "1")
-                      : Map.of(TopicSpec.FLUSH, "1", "cleanup.policy", "compact"));
-      return KafkaFutures.await(admin.createTopics(List.of(topic)).topicId(into));
+      Map<String, String> required = step == null ? Map.of() : Map.of("cleanup.policy", "compact");
+      Map<String, String> wanted = new HashMap<>(required);
+      wanted.put(TopicSpec.FLUSH, "1");
+      wanted.put(TopicSpec.CODEC, TopicSpec.AS_WRITTEN);
+      NewTopic topic = new NewTopic(into, partitions, (short) replicas).configs(wanted);
+      try {
+        return create(admin, topic);
+      } catch (PolicyViolationException refusal) {
+        var allowed = new TopicPolicyProbe(admin).nearest(List.of(topic), required);
+        return create(admin, allowed.orElseThrow(() -> refusal));
+      }
     } catch (TopicExistsException exists) {
       return describe(admin, into).topicId();
     } catch (AuthorizationException mayExist) {
@@ -227,6 +235,10 @@ final class ExportCommand implements Runnable {
     } catch (KafkaException e) {
       throw new SetupException("Cannot create " + into + ": " + e.getMessage(), e);
     }
+  }
+
+  private Uuid create(Admin admin, NewTopic topic) {
+    return KafkaFutures.await(admin.createTopics(List.of(topic)).topicId(into));
   }
 
   private Uuid idOfAdministrators(Admin admin) {

@@ -62,7 +62,11 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     long toMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to);
     try (var writer =
         settings.producer(
-            Map.of("compression.type", manifest.job().output().codec(), "batch.size", 256 << 10))) {
+            Map.of(
+                "compression.type",
+                manifest.job().output().stockCodec(),
+                "batch.size",
+                256 << 10))) {
       create(settings, manifest.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();

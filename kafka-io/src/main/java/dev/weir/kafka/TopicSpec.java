@@ -26,6 +26,11 @@ public record TopicSpec(
   /** With the value 1, each replica has a record on disk before it is acknowledged. */
   public static final String FLUSH = "flush.messages";
 
+  /** With any value but {@link #AS_WRITTEN}, brokers pack each batch again in their own codec. */
+  public static final String CODEC = "compression.type";
+
+  public static final String AS_WRITTEN = "producer";
+
   /** The largest batch that a topic accepts. Kafka's default is too small for a partial. */
   public static final String MAX_BATCH = "max.message.bytes";
 
@@ -61,8 +66,8 @@ public record TopicSpec(
     return List.of(
         byArrival ? ofCuts(topics) : ofClock(topics.clock()),
         keptForEver(topics.job()).flushed(),
-        keptFor(Duration.ofHours(1), topics.status(), 1).neverFlushed(),
-        keptFor(RESULTS_RETENTION, topics.deadLetters(), 1));
+        keptFor(Duration.ofHours(1), topics.status(), 1).readByUsers().neverFlushed(),
+        keptFor(RESULTS_RETENTION, topics.deadLetters(), 1).readByUsers());
   }
 
   private static TopicSpec ofCuts(TopicNames topics) {
@@ -99,10 +104,13 @@ public record TopicSpec(
         ofInputEnds(topics),
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
-        keptFor(RESULTS_RETENTION, topics.results(), shards).flushed().untilSaved(),
+        keptFor(RESULTS_RETENTION, topics.results(), shards).readByUsers().flushed().untilSaved(),
         keptFor(RESULTS_RETENTION, topics.decisions(), shards).flushed(),
-        keptFor(RESULTS_RETENTION, topics.recounts(), shards).flushed().untilSaved(),
-        keptFor(RESULTS_RETENTION, topics.corrections(), shards).flushed().asLongAsTotals(),
+        keptFor(RESULTS_RETENTION, topics.recounts(), shards).readByUsers().flushed().untilSaved(),
+        keptFor(RESULTS_RETENTION, topics.corrections(), shards)
+            .readByUsers()
+            .flushed()
+            .asLongAsTotals(),
         compacted(topics.recountLedger(), 1).flushed(),
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
   }
@@ -124,6 +132,7 @@ public record TopicSpec(
   /** It is also the record of which alerts were written, which a lifetime's needs for ever. */
   public static TopicSpec ofAlerts(TopicNames topics) {
     return compacted(topics.alerts(), 1)
+        .readByUsers()
         .flushed()
         .preferring("min.compaction.lag.ms", Long.toString(RESULTS_RETENTION.toMillis()))
         .preferring("segment.ms", Long.toString(Duration.ofDays(1).toMillis()));
@@ -200,6 +209,11 @@ public record TopicSpec(
     return isUntilSaved(wantedMs) && capMs > RESULTS_RETENTION.toMillis()
         ? capMs - 1000 + UNTIL_SAVED_MARK_MS
         : capMs;
+  }
+
+  /** Their clients may lack the brokers' codec, or be unable to unpack a large batch in it. */
+  private TopicSpec readByUsers() {
+    return preferring(CODEC, AS_WRITTEN);
   }
 
   private TopicSpec flushed() {

@@ -47,6 +47,7 @@ public final class FlatRowExporter implements AutoCloseable {
   private final TopicNames topics;
   private final FlattenersByJobVersion rows;
   private final String into;
+  private final String codec;
   private final FencedWriter writer;
 
   private final TopicReader reader;
@@ -79,7 +80,8 @@ public final class FlatRowExporter implements AutoCloseable {
     this.topics = topics;
     this.rows = rows;
     this.into = into;
-    writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+    codec = rows.codec();
+    writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS.compressed(codec));
     writer.prepareAtLeadersOf(into);
     writer.claim();
     var consumer =
@@ -97,7 +99,10 @@ public final class FlatRowExporter implements AutoCloseable {
     recounts = new DamagedRecounts(kafka, rereader, rows);
   }
 
-  /** Copies until something fails, the job's shards are raised, or a source topic comes or goes. */
+  /**
+   * Copies until something fails, the job's shards or codec change, or a source topic comes or
+   * goes.
+   */
   public void run(ExportTurn turn) {
     int shards = rows.shards();
     Set<TopicPartition> sources = new HashSet<>();
@@ -127,7 +132,7 @@ public final class FlatRowExporter implements AutoCloseable {
             .withTombstones()
             .onDamage(RecordSink.Damage.MEND_OR_PASS_OVER)
             .whenPassedOver((source, offset) -> torn.get(source).lost());
-    while (rows.shards() == shards && !sourceTopics.haveChanged()) {
+    while (rows.shards() == shards && rows.codec().equals(codec) && !sourceTopics.haveChanged()) {
       if (fetched.isEmpty()) {
         reader.step(sink, POLL);
       }

@@ -36,6 +36,12 @@ public final class FlattenersByJobVersion {
     return history.get().latest().shards();
   }
 
+  /** The codec that the job now asks for. */
+  String codec() {
+    JobHistory known = history.get();
+    return known.outline(known.latest()).output().stockCodec();
+  }
+
   /** Empty if the record's version of the job has no such query, or does not exist. */
   Optional<ResultFlattener> of(ConsumerRecord<byte[], byte[]> record) {
     return of(JobVersionHeader.of(record));

@@ -5,6 +5,7 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobHistoryFollower;
 import dev.weir.gateway.log.StoreRebuildSupervisor;
 import dev.weir.gateway.step.StepSweeper;
@@ -57,13 +58,13 @@ public final class StepExporter implements AutoCloseable {
     }
   }
 
-  /** Keeps a topic up to date until something fails. */
+  /** Keeps a topic up to date until something fails, or the job asks for another codec. */
   public void run(StepTopic topic) {
     topic.takeOver();
     var sweeper = new StepSweeper(store, target.query(), target.stepMs(), topic);
     LOG.info("Exporting to {}", target.topic());
     long beganMs = BatchFollower.nowMs();
-    for (long readsJobAtMs = beganMs + JOB_READS_APART_MS; ; ) {
+    for (long readsJobAtMs = beganMs + JOB_READS_APART_MS; topic.codec().equals(codec()); ) {
       long nowMs = BatchFollower.nowMs();
       boolean isCurrent = store.ready() && follower.current();
       if (nowMs >= readsJobAtMs) {
@@ -77,6 +78,12 @@ public final class StepExporter implements AutoCloseable {
         WorkerThread.rest(SWEEPS_APART_MS);
       }
     }
+  }
+
+  /** The codec that the job now asks for. */
+  public String codec() {
+    JobHistory known = history.get();
+    return known.outline(known.latest()).output().stockCodec();
   }
 
   @Override

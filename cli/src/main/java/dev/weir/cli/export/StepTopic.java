@@ -93,6 +93,7 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
 
   private final Target target;
   private final ExportTurn turn;
+  private final String codec;
   private final TopicPartition partition;
   private final FencedWriter writer;
   private final TopicReader reader;
@@ -104,11 +105,17 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
 
   /** Asks Kafka nothing yet. */
   public StepTopic(
-      KafkaSettings kafka, Target target, String group, TransactionalId id, ExportTurn turn) {
+      KafkaSettings kafka,
+      Target target,
+      String group,
+      TransactionalId id,
+      ExportTurn turn,
+      String codec) {
+    this.codec = codec;
     this.target = target;
     this.turn = turn;
     partition = new TopicPartition(target.topic, 0);
-    writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+    writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS.compressed(codec));
     var consumer =
         kafka.consumer(Map.of("group.id", group, "max.poll.records", ROWS_PER_TRANSACTION));
     this.group = consumer.groupMetadata();
@@ -312,6 +319,10 @@ public final class StepTopic implements StepSweeper.Table, AutoCloseable {
       sent.forEach(row -> offsets.accept(KafkaFutures.await(row).offset()));
       made.clear();
     }
+  }
+
+  String codec() {
+    return codec;
   }
 
   @Override

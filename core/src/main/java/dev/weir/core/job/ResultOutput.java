@@ -15,4 +15,12 @@ public record ResultOutput(boolean hasJsonRows, String codec) {
   public static final List<String> CODECS = List.of("lz4", "zstd", "gzip", "snappy", "none");
 
   public static final ResultOutput DEFAULT = new ResultOutput(true, "lz4");
+
+  /**
+   * The codec of rows that Kafka's own producer packs, as in an export. Its zstd does not state a
+   * batch's size, without which kafka-python unpacks only 1 MiB, and every client has gzip.
+   */
+  public String stockCodec() {
+    return codec.equals("zstd") ? "gzip" : codec;
+  }
 }

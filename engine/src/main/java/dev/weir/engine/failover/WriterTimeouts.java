@@ -12,13 +12,17 @@ import java.util.OptionalInt;
  * @param deliveryMs how long a record is sent again
  * @param blockMs how long one call may wait
  * @param requestMs empty for that of any other client
+ * @param codec of the records that the producer packs itself, which results are not
  */
 public record WriterTimeouts(
-    int transactionMs, int deliveryMs, int blockMs, OptionalInt requestMs) {
+    int transactionMs, int deliveryMs, int blockMs, OptionalInt requestMs, String codec) {
 
   /** For whatever has a deadline: better to fail soon, so that a standby can take over. */
   public static final WriterTimeouts OF_RESULTS =
       new WriterTimeouts(15_000, 10_000, 5000, OptionalInt.empty());
+
+  /** For the few small records that users read, whichever codecs their clients have. */
+  public static final WriterTimeouts OF_NOTICES = OF_RESULTS.compressed("none");
 
   /** Publishers wait for a change's transaction, so one that is abandoned must not last long. */
   public static final WriterTimeouts OF_CHANGES =
@@ -31,9 +35,17 @@ public record WriterTimeouts(
   public static final WriterTimeouts OF_EXPORTS =
       new WriterTimeouts(60_000, 30_000, 15_000, OptionalInt.of(10_000));
 
+  private WriterTimeouts(int transactionMs, int deliveryMs, int blockMs, OptionalInt requestMs) {
+    this(transactionMs, deliveryMs, blockMs, requestMs, "lz4");
+  }
+
+  public WriterTimeouts compressed(String other) {
+    return new WriterTimeouts(transactionMs, deliveryMs, blockMs, requestMs, other);
+  }
+
   public WriterTimeouts times(int factor) {
     return new WriterTimeouts(
-        factor * transactionMs, factor * deliveryMs, factor * blockMs, requestMs);
+        factor * transactionMs, factor * deliveryMs, factor * blockMs, requestMs, codec);
   }
 
   Map<String, Object> producerSettings(String transactionalId, int longestTransactionMs) {
@@ -48,7 +60,7 @@ public record WriterTimeouts(
     settings.put("enable.idempotence", true);
     settings.put("retries", Integer.MAX_VALUE);
     settings.put("metadata.max.idle.ms", Integer.MAX_VALUE);
-    settings.put("compression.type", "lz4");
+    settings.put("compression.type", codec);
     settings.put("linger.ms", 1000); // Until the flush, so that a result goes in one request.
     settings.put("send.buffer.bytes", -1); // Or a large batch would take several round trips.
     settings.put("batch.size", 256 << 10);

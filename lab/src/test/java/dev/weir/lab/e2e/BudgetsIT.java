@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.batch.TopicCodecs;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.net.URI;
@@ -85,6 +86,7 @@ class BudgetsIT {
       writer.kill();
       send(producer, limits, "b", "{\"most\":200}");
       awaitAlerts(site, "a 100", "b 400", "b 300", "b 200");
+      assertThat(TopicCodecs.of(site.kafka(), site.topics().alerts())).containsOnly("none");
     }
   }
 

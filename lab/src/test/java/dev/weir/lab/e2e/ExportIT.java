@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.batch.TopicCodecs;
@@ -22,7 +23,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportIT {
 
@@ -105,11 +105,14 @@ class ExportIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: OTHERS-10, exports and alerts are in LZ4 whatever results_codec says",
-      withExceptions = AssertionError.class)
-  void aClientWithoutLz4CanReadTheExportOfAJobWhoseResultsAreInGzip() throws Exception {
-    try (Site site = new Site(folder, "30s", JobFile.defaultText() + "\nresults_codec: gzip\n")) {
+  void aClientWithoutLz4CanReadTheExportOfAJobInGzipWhateverTheBrokersCodec() throws Exception {
+    String job = JobFile.defaultText() + "\nresults_codec: gzip\n";
+    try (LocalKafka kafka =
+            LocalKafka.in(folder.resolve("kafka"))
+                .heap("256m")
+                .configure((address, settings) -> settings.put("compression.type", "zstd"))
+                .start();
+        Site site = new Site(folder, "30s", job, kafka.settings())) {
       site.createInput(1, "LogAppendTime");
       site.startNode("--roles=reader,merger");
       site.awaitWindows(windows -> !windows.isEmpty());
@@ -118,6 +121,7 @@ class ExportIT {
 
       assertThat(TopicCodecs.of(site.kafka(), site.topics().namespace() + ".rows.pacing"))
           .isSubsetOf("gzip", "none");
+      assertThat(TopicCodecs.of(site.kafka(), site.topics().results())).isSubsetOf("gzip", "none");
     }
   }
 

@@ -15,6 +15,7 @@ import dev.weir.gateway.Gateway;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.batch.TopicCodecs;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
@@ -45,7 +46,9 @@ class LateMarkIT {
   @Test
   void aResultThatAnotherTransactionHeldBackPastItsDeadlineIsFollowedByALateMark()
       throws Exception {
-    try (Site site = new Site(folder, DEADLINE_MS + "ms");
+    try (Site site =
+            new Site(
+                folder, DEADLINE_MS + "ms", JobFile.defaultText() + "\nresults_codec: gzip\n");
         var composer = Impressions.producer(Map.of("transactional.id", site.input()))) {
       site.createInput(1, "LogAppendTime");
       site.startNode();
@@ -61,6 +64,7 @@ class LateMarkIT {
       List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
 
       assertThat(marks(site)).doesNotHaveDuplicates();
+      assertThat(TopicCodecs.of(kafka, results)).isSubsetOf("gzip", "none");
       assertThat(site.run("tail", "--from-start", "--windows", windows.size()))
           .contains("LATE: shard 0 could not be read by its deadline");
       site.verify();

@@ -26,6 +26,7 @@ public final class TopicsBeforeTheRegister implements EarlierTopics {
     if (hasOutdatedRetention(spec, config)) {
       lacking.remove(RETENTION);
     }
+    lacking.remove(TopicSpec.CODEC); // No such release set it.
     if (spec.mayLoseRecords()) {
       lacking.remove(TopicSpec.FLUSH); // No such release set it on the partials.
     }
