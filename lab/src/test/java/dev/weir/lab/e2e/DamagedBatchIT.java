@@ -44,7 +44,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of the job topic and of the results are damaged on some of three replicas, or on all. */
 class DamagedBatchIT {
@@ -154,9 +153,6 @@ class DamagedBatchIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: J-45, damage stops every start if two sources have gained partitions",
-      withExceptions = AssertionError.class)
   void aLaterCopyOfTheirNumbersSaysWhichSourceGrewFirst() throws Exception {
     try (LocalKafka kafka = LocalKafka.in(folder).start();
         Admin admin = kafka.settings().admin();
@@ -173,12 +169,21 @@ class DamagedBatchIT {
       var grown = first.covering(Map.of("b", 2)).covering(Map.of("a", 2));
       producer.send(JOB.withInputs(first).toRecord(JOB.job())).get();
       producer.send(InputNumbering.record(TOPICS, grown)).get();
-      producer.send(InputNumbering.record(TOPICS, grown)).get();
+      var loser = first.covering(Map.of("a", 2, "b", 2));
+      producer.send(InputNumbering.record(TOPICS, loser)).get();
+      JobHistory sound = JobHistory.read(kafka.settings(), TOPICS).orElseThrow();
+      var spares = SpareManifests.lacking(kafka.settings(), TOPICS, sound);
 
       damageBatches(logOf(kafka, 0, TOPICS.job()), batch -> batch.baseOffset() == 1);
 
-      assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
-          .doesNotThrowAnyException();
+      assertThatThrownBy(() -> JobHistory.read(kafka.settings(), TOPICS))
+          .hasMessageContaining("the order in which the sources gained partitions");
+      for (var spare : spares) {
+        producer.send(spare).get();
+      }
+      JobHistory mended = JobHistory.read(kafka.settings(), TOPICS).orElseThrow();
+      assertThat(mended.partitions()).isEqualTo(grown).isNotEqualTo(loser);
+      assertThat(SpareManifests.lacking(kafka.settings(), TOPICS, mended)).isEmpty();
     }
   }
 
