@@ -14,7 +14,9 @@ Found by an audit of the documents.
 
 **Cost.** The job topic is twice as large. While the damage lasts, each process asks every replica for the batch, and reads the decisions. A boundary that neither a sound cut nor a decision has is lost, and its windows are refused.
 
-**What is left.** A start is still refused, with the reason, in three cases. A version is damaged in both copies, or before a node has copied it. Two sources have gained partitions since the last change that added one.
-Or a version from before format 5 could have had [notes of wrong results](../../../docs/reference/topics.md).
+**Later: two sources that had gained partitions.** The damaged batch may have said which grew first. A later proposal cannot stand in for it, since that may be a rival's which lost.
+So a node now keeps a spare of the numbers too, as it has read them back, and a reader that meets damage takes those first.
+
+**What is left.** A start is still refused, with the reason, if a version or the numbers are damaged in both copies, or before a node has copied them. Nothing else says what they were.
 
 **Tests.** `DamagedBatchIT` (three tests, from `aLaterCopy…`) and `DamagedJobTopicTest`.

@@ -8,10 +8,12 @@ import dev.weir.kafka.follow.TopicReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 
 /**
@@ -22,15 +24,22 @@ final class DamagedJobTopic {
   private DamagedJobTopic() {}
 
   /** Throws a {@link KafkaException} unless what is left of the topic says all that it did. */
-  static void requireHarmless(JobHistory left, TopicReader reader, TopicNames topics) {
+  static void requireHarmless(
+      JobHistory left, List<InputPartitions> spareNumbers, TopicReader reader, TopicNames topics) {
     if (left.versions().isEmpty()
         || hasBegun(reader, topics.ofVersion(left.versions().size() + 1))
         || hasBegunIn(reader, left.latest().namesIn(topics))) {
       throw failure(topics, "version " + (left.versions().size() + 1) + " of the job");
     } else if (hasLostToAnother(left.first(), reader, topics)) {
       throw failure(topics, "version 1 of the job");
-    } else if (!isOnlyNumbering(
-        left.partitions(), lastStated(left), topic -> reader.partitionsOf(topic).size())) {
+    } else if (Stream.concat(
+            Stream.of(lastStated(left)),
+            spareNumbers.stream()
+                .filter(spare -> spare.topics().equals(left.partitions().topics())))
+        .noneMatch(
+            stated ->
+                isOnlyNumbering(
+                    left.partitions(), stated, topic -> reader.partitionsOf(topic).size()))) {
       throw failure(topics, "the order in which the sources gained partitions");
     }
   }

@@ -49,7 +49,11 @@ public final class InputNumbering implements Sources.Numbering {
 
   /** Passes over any record of the job topic but an addition. */
   void take(byte[] record) {
-    JsonRecords.parse(record, Proposal.class).map(Proposal::inputs).ifPresent(this::take);
+    parse(record).ifPresent(this::take);
+  }
+
+  static Optional<InputPartitions> parse(byte[] record) {
+    return JsonRecords.parse(record, Proposal.class).map(Proposal::inputs);
   }
 
   void take(InputNumbering other) {

@@ -14,6 +14,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -138,13 +139,21 @@ public final class JobHistory {
         // A record after the damage may be a proposal that lost to it. Only winners have spares.
         history.set(empty(kafka, topics));
         reader.readRange(partition, 0, soundTo.get(), RecordSink.of(take).mending());
+        List<InputPartitions> numbers = new ArrayList<>();
+        reader.readRange(
+            partition,
+            0,
+            end,
+            RecordSink.of(record -> SpareManifests.numbersIn(record).ifPresent(numbers::add))
+                .mending());
+        numbers.forEach(history.get().numbering::take);
         Consumer<ConsumerRecord<byte[], byte[]>> takeSpare =
             record ->
                 SpareManifests.in(record)
                     .ifPresent(json -> history.set(history.get().plus(json, topics)));
         reader.readRange(partition, 0, end, RecordSink.of(takeSpare).mending());
         reader.readRange(partition, 0, end, RecordSink.of(take).mending());
-        DamagedJobTopic.requireHarmless(history.get(), reader, topics);
+        DamagedJobTopic.requireHarmless(history.get(), numbers, reader, topics);
       }
     }
     return Optional.of(history.get()).filter(found -> !found.versions.isEmpty());

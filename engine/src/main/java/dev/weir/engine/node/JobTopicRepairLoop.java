@@ -10,6 +10,7 @@ import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.job.SpareManifests;
 import dev.weir.engine.table.NodeTables;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
@@ -41,6 +42,7 @@ final class JobTopicRepairLoop {
   private volatile String fault = "";
   private long nextLookMs;
   private int versionsWithSpares;
+  private InputPartitions numbersWithSpare;
 
   JobTopicRepairLoop(
       NodeContext context, Admin routine, JobTopicMaintainer ownTopics, NodeTables tables) {
@@ -77,10 +79,12 @@ final class JobTopicRepairLoop {
 
   private void keepSpares() {
     JobHistory history = context.history().get();
-    if (history.versions().size() > versionsWithSpares) {
+    InputPartitions numbers = history.partitions();
+    if (history.versions().size() > versionsWithSpares || !numbers.equals(numbersWithSpare)) {
       SpareManifests.lacking(context.kafka(), context.topics(), history)
           .forEach(spare -> await(context.producer().send(spare)));
       versionsWithSpares = history.versions().size();
+      numbersWithSpare = numbers;
     }
   }
 
