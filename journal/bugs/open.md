@@ -61,7 +61,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-36 | A broker's death made three windows of five late. Since slow requests are kept, [single runs at peak were worse](../runs/after-a-slowdown.md), for a cause that is not traced |
 | SLOW-1 | One connection that is dropped in silence [is kept for 15 s](../decisions/slow-requests.md). A claim or commit that waits over 5 s still fails |
 | K-44 | `regions=all` is stale with very many groups |
-| K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md) |
+| K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md), if it saw no record that Kafka still has. The log then looks as it would after a restore |
 | K-21 | All roles share one principal |
 | J-45 | No node can start if damage on every replica [takes both copies](time/damaged-job-or-cuts.md) of a version or of the partitions' numbers. Nothing else has them, so the refusal is right |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |

@@ -19,3 +19,10 @@ and the next node judges by the leader epochs. The status topic is not the first
 so one from its last 2 or 3 s in touch, was not noticed once the ends were compacted, until [RESTORE-3](restore-to-the-last-seconds.md) was fixed.
 
 **Test.** `RestoreIT.oneThatIsAwayUntilThatIsCompacted…`, with and without a restore. A `segment.ms` of 100 makes the real cleaner run within its next pass.
+
+## An absence of over an hour (K-48)
+
+The status topic keeps an hour, so a longer absence left no witness. Any record that was written in the epoch will do, however old. So a node now also notes the latest stamp of the decisions, which are kept for a week,
+and goes on if either record is there. It asks every 30 s, which adds a thirtieth to that cost.
+
+It still exits if it has no such record: after a week, or if it lost touch before it had seen a window published in that epoch and is away for over an hour. `RestoreWatcherTest.norIsAnAbsenceThatOutlastsTheStatus` shows the fix.

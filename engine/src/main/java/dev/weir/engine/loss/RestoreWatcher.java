@@ -14,10 +14,10 @@ import dev.weir.kafka.probe.LeaderOffsetsProbe;
 import dev.weir.kafka.probe.RoutineAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -44,7 +44,8 @@ import org.slf4j.LoggerFactory;
  * they have seen. The sign is the end of the input-ends topic, which grows every second. After a
  * long silence, it is that other records lie before the old end, or that the {@linkplain SeenEpoch
  * leader epoch} of that end stops short of it. If compaction has removed those offsets, the node
- * goes on only if the status topic still has a record that it saw written in that epoch.
+ * goes on only if the status topic still has a record that it saw written in that epoch, or the
+ * decisions do, which are kept much longer.
  */
 public final class RestoreWatcher implements WorkerThread.Task {
 
@@ -54,6 +55,9 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private static final long LEAST_REST_MS = 50;
   private static final int ANSWER_MS = 5000;
 
+  /** They are needed only once the status has expired, and any record of the epoch will do. */
+  private static final int CHECKS_PER_LOOK_AT_DECISIONS = 30;
+
   /** No restore is this quick. */
   private static final long RECENT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -62,6 +66,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private final NodeContext context;
   private final TopicPartition partition;
   private final TopicPartition status;
+  private final TopicPartition decisions;
 
   private final IntToLongFunction endOfEpoch;
   private final Optional<RoutineAdmin> routine;
@@ -69,7 +74,8 @@ public final class RestoreWatcher implements WorkerThread.Task {
   /** For this step's questions. */
   private Admin admin;
 
-  private Future<?> readingStatus = CompletableFuture.completedFuture(null);
+  private final Map<TopicPartition, Future<?>> reading = new HashMap<>();
+  private long checks;
   private final OwnWrites writes = new OwnWrites(TimeUnit.NANOSECONDS.toMillis(RECENT_NS));
 
   private Uuid topicId;
@@ -106,6 +112,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
     this.endOfEpoch = endOfEpoch;
     partition = new TopicPartition(context.topics().inputEnds(), 0);
     status = new TopicPartition(context.topics().status(), 0);
+    decisions = new TopicPartition(context.topics().decisions(), 0);
   }
 
   /** Takes the acknowledgement of a record of ends that this node wrote. For any thread. */
@@ -229,24 +236,32 @@ public final class RestoreWatcher implements WorkerThread.Task {
     }
   }
 
-  /** It does not wait, so that a second broker's silence delays no check. */
   private void noteStatus(long askedNs) {
-    if (readingStatus.isDone()) {
+    noteLatest(status, askedNs);
+    if (checks++ % CHECKS_PER_LOOK_AT_DECISIONS == 0) {
+      noteLatest(decisions, askedNs);
+    }
+  }
+
+  /** It does not wait, so that a second broker's silence delays no check. */
+  private void noteLatest(TopicPartition witness, long askedNs) {
+    if (!reading.containsKey(witness) || reading.get(witness).isDone()) {
       SeenEpoch current = epoch;
-      readingStatus =
+      reading.put(
+          witness,
           ask(
-                  current.hasFirstWitness() ? admin : context.admin(),
-                  status,
+                  current.hasFirstWitness(witness) ? admin : context.admin(),
+                  witness,
                   OffsetSpec.maxTimestamp())
               .toCompletionStage()
               .thenAccept(
                   latest -> {
                     // Kafka gives no stamp while the latest record waits for its replicas.
                     if (latest.timestamp() >= 0 && isRecent(askedNs)) {
-                      current.witness(latest.timestamp());
+                      current.witness(witness, latest.timestamp());
                     }
                   })
-              .toCompletableFuture();
+              .toCompletableFuture());
     }
   }
 
@@ -262,7 +277,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private void requireProofOfNoRestore(List<OwnWrites.Write> written, long epochEnd) {
     if (seen.areCompacted()
         && topicId().equals(topicId)
-        && !(hasWitness()
+        && !((hasWitness(status) || hasWitness(decisions))
             && written.stream().allMatch(write -> write.offset() < epochEnd || isInLog(write)))) {
       isRestored = true;
       throw new SetupException(
@@ -271,9 +286,9 @@ public final class RestoreWatcher implements WorkerThread.Task {
     }
   }
 
-  private boolean hasWitness() {
-    long stampMs = epoch.witnessMs();
-    return stampMs >= 0 && SeenRecords.has(spec -> await(ask(admin, status, spec)), stampMs);
+  private boolean hasWitness(TopicPartition witness) {
+    long stampMs = epoch.witnessMs(witness);
+    return stampMs >= 0 && SeenRecords.has(spec -> await(ask(admin, witness, spec)), stampMs);
   }
 
   private boolean hasGoneBack(List<OwnWrites.Write> written, long askedNs) {

@@ -1,6 +1,9 @@
 package dev.weir.engine.loss;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * A partition's leader epoch, and the end that it was seen to reach in that. A restored broker
@@ -8,7 +11,7 @@ import java.util.function.IntToLongFunction;
  * clean change of leader the old epoch ends no sooner than any end that it gave.
  *
  * <p>A backup from before the epoch began may use its number again, and then this proves nothing.
- * So it also says whether a second partition has had a record since the epoch began. A log that
+ * So it also says whether other partitions have had a record since the epoch began. A log that
  * still has that record is from no such backup. For any thread.
  */
 final class SeenEpoch {
@@ -17,9 +20,9 @@ final class SeenEpoch {
   private final int number;
   private volatile long end;
 
-  // The second partition's latest stamp when it was first asked in this epoch, and last.
-  private long firstWitnessMs = -1;
-  private long witnessMs = -1;
+  // Each other partition's latest stamp when it was first asked in this epoch, and last.
+  private final Map<TopicPartition, Long> firstWitnessMs = new HashMap<>();
+  private final Map<TopicPartition, Long> witnessMs = new HashMap<>();
 
   SeenEpoch(int number) {
     this.number = number;
@@ -34,19 +37,20 @@ final class SeenEpoch {
     return seen;
   }
 
-  /** Takes the second partition's latest stamp, which was asked for after this epoch was seen. */
-  synchronized void witness(long stampMs) {
-    firstWitnessMs = firstWitnessMs < 0 ? stampMs : firstWitnessMs;
-    witnessMs = stampMs;
+  /** Takes another partition's latest stamp, which was asked for after this epoch was seen. */
+  synchronized void witness(TopicPartition other, long stampMs) {
+    if (stampMs > firstWitnessMs.computeIfAbsent(other, any -> stampMs)) {
+      witnessMs.put(other, stampMs);
+    }
   }
 
-  synchronized boolean hasFirstWitness() {
-    return firstWitnessMs >= 0;
+  synchronized boolean hasFirstWitness(TopicPartition other) {
+    return firstWitnessMs.containsKey(other);
   }
 
-  /** The stamp of a record that the second partition took after this epoch began, or -1. */
-  synchronized long witnessMs() {
-    return witnessMs > firstWitnessMs ? witnessMs : -1;
+  /** The stamp of a record that another partition took after this epoch began, or -1. */
+  synchronized long witnessMs(TopicPartition other) {
+    return witnessMs.getOrDefault(other, -1L);
   }
 
   /** Where it ends in a log whose leader has some epoch now, or else {@link Long#MAX_VALUE}. */

@@ -39,6 +39,7 @@ class RestoreWatcherTest {
   private final List<ListOffsetsResultInfo> ends =
       new ArrayList<>(List.of(stored(0, 1000, 0), stored(1, 2000, 0), stored(2, 3000, 0)));
   private final List<ListOffsetsResultInfo> status = new ArrayList<>(List.of(stored(0, 500, 0)));
+  private final List<ListOffsetsResultInfo> decisions = new ArrayList<>(List.of(stored(0, 600, 0)));
   private long firstEpochEnd = 3;
   private final RestoreWatcher watcher =
       new RestoreWatcher(node(), epoch -> epoch == 0 ? firstEpochEnd : 6);
@@ -49,7 +50,10 @@ class RestoreWatcherTest {
     assertThat(stopsTheNode()).as("as it sees the end").isFalse();
     noteStatus();
     status.add(stored(1, 1500, 0));
-    noteStatus();
+    decisions.add(stored(1, 1600, 0));
+    for (int second = 0; second < 30; second++) {
+      noteStatus();
+    }
     Field checkedNs = RestoreWatcher.class.getDeclaredField("checkedNs");
     checkedNs.setAccessible(true);
     checkedNs.setLong(watcher, System.nanoTime() - DAY_NS);
@@ -91,7 +95,16 @@ class RestoreWatcherTest {
     assertThat(stopsTheNode()).isFalse();
   }
 
+  @Test
+  void norIsAnAbsenceThatOutlastsTheStatus() {
+    restoreTo(3000);
+    status.removeIf(record -> record.timestamp() < 60_000);
+
+    assertThat(stopsTheNode()).isFalse();
+  }
+
   private void restoreTo(long backupMs) {
+    decisions.removeIf(record -> record.timestamp() > backupMs);
     firstEpochEnd = ends.stream().filter(record -> record.timestamp() <= backupMs).count();
     status.removeIf(record -> record.timestamp() > backupMs);
     status.add(stored(status.size(), 60_000, 1));
@@ -136,7 +149,9 @@ class RestoreWatcherTest {
 
   private ListOffsetsResult listOffsets(Map<?, ?> asked) {
     var partition = (TopicPartition) asked.keySet().iterator().next();
-    var log = partition.topic().equals(TOPICS.status()) ? status : ends;
+    var log =
+        Map.of(TOPICS.status(), status, TOPICS.decisions(), decisions)
+            .getOrDefault(partition.topic(), ends);
     return new ListOffsetsResult(
         Map.of(partition, KafkaFuture.completedFuture(search(log, asked.get(partition)))));
   }
