@@ -11,7 +11,6 @@
 | BILL-ITEMS | A bill [misses a long late record](jobs/versions-that-read-otherwise.md) if the version that raised `max_items` lacks the query | `LateEventsAfterChangesIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
 | STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
-| QUERY-22 | A huge event holds its reader up under very many regular expressions, or one with a counted gap | `SlowEventTest` |
 | START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
 | HELP-1 | [A rescue misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s or more to save | `PeakFaultsTest` |
@@ -63,6 +62,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-44 | `regions=all` is stale with very many groups |
 | K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md), if it saw no record that Kafka still has. The log then looks as it would after a restore |
 | K-21 | All roles share one principal |
+| QUERY-22 | [A huge event holds its reader up](sql/long-event-ends-node.md) under very many regular expressions, or while a match with a counted gap is extracted or replaced |
 | J-45 | No node can start if damage on every replica [takes both copies](time/damaged-job-or-cuts.md) of a version or of the partitions' numbers. Nothing else has them, so the refusal is right |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
 | DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |

@@ -24,6 +24,9 @@ Found by an independent trial of queries.
 
 **Cost.** It reads RE2/J's private fields, so a new version of that needs a look. The budget for replacing is now worked out for long texts and not counted, so one at its very edge may get another verdict in replay.
 
-**What is left.** Time still grows with the number of patterns. And a counted gap, as in `a.{20}b.*c`, has a million states, which a crafted text can visit. Such a search falls back to the old ways.
+**Later: a counted gap.** A pattern such as `a.{20}b.*c` has a million states, which a crafted text can visit, and the automaton then gave up. `BitParallelSearch` now takes over.
+It keeps a bit for each instruction, so its memory does not depend on the text. Fifteen such patterns now take less CPU than RE2/J takes for five.
 
-**Tests.** `SlowEventTest`, where the counted gap is expected to fail. `BoundedRegexTest.anAutomaton…` compare it with RE2/J.
+**What is left.** It says only whether there is a match. If there is one, `REGEXP_EXTRACT` and `REGEXP_REPLACE` still go by the old ways, whose time is linear in the text. Time also grows with the number of patterns.
+
+**Tests.** `SlowEventTest`. `BoundedRegexTest.anAutomaton…` compare both searches with RE2/J.

@@ -3,6 +3,7 @@ package dev.weir.query.expression;
 import com.google.re2j.Pattern;
 import dev.weir.query.expression.BacktrackingSearch.GaveUp;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A regular expression with RE2's meaning, whose time is linear in the text. Any thread may use it.
@@ -14,7 +15,7 @@ import java.util.List;
  *
  * <p>A reader cannot leave an event part-way, and both of those can take seconds over a huge one.
  * So a long text goes first to an {@link AutomatonSearch}, which is too costly to set up for
- * others.
+ * others. If that outgrows its memory, a {@link BitParallelSearch} says whether there is a match.
  */
 final class BoundedRegex {
 
@@ -114,13 +115,25 @@ final class BoundedRegex {
       try {
         return new AutomatonSearch(program, text, AutomatonSearch.NO_GROUP).find(0);
       } catch (GaveUp e) {
-        // The other ways need no memory.
+        Optional<Boolean> isFound = isFoundByBits(text);
+        if (isFound.isPresent()) {
+          return isFound.get();
+        }
       }
     }
     try {
       return isPortable() ? search(text).find(0) : linear.matcher(watched(text)).find();
     } catch (GaveUp e) {
       return linear.matcher(watched(text)).find();
+    }
+  }
+
+  /** Empty if the pattern is too large for that. The other ways need no memory. */
+  Optional<Boolean> isFoundByBits(String text) {
+    try {
+      return Optional.of(new BitParallelSearch(program).isFoundIn(text));
+    } catch (GaveUp e) {
+      return Optional.empty();
     }
   }
 
@@ -138,7 +151,9 @@ final class BoundedRegex {
       try {
         return extractByAutomaton(text, group);
       } catch (GaveUp e) {
-        // The other ways need no memory.
+        if (!isFoundByBits(text).orElse(true)) {
+          return null;
+        }
       }
     }
     if (!isPortable() || group < 0 || group > groupCount) {
@@ -183,7 +198,9 @@ final class BoundedRegex {
       try {
         return replaceByAutomaton(text, replacement);
       } catch (GaveUp e) {
-        // The other ways need no memory.
+        if (!isFoundByBits(text).orElse(true)) {
+          return text;
+        }
       }
     }
     // Backtracking cannot say whether a text uses up its budget.

@@ -115,6 +115,10 @@ final class Re2Program {
     return IntStream.range(0, ranges.length).map(i -> ranges[i] + i % 2);
   }
 
+  int size() {
+    return instructions.size();
+  }
+
   int start() {
     return start;
   }

@@ -95,6 +95,7 @@ class BoundedRegexTest {
         String text = any(random, i < 3 ? CHARACTERS : ODD_CHARACTERS, random.nextInt(12));
         Matcher expected = reference.matcher(text);
         boolean found = expected.find();
+        assertThat(bounded.isFoundByBits(text)).as("%s in '%s'", regex, text).contains(found);
         for (int group = 0; group <= reference.groupCount(); group++) {
           assertThat(bounded.extractByAutomaton(text, group))
               .as("group %d of %s in '%s'", group, regex, text)
