@@ -10,7 +10,6 @@
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | BILL-ITEMS | A bill [misses a long late record](jobs/versions-that-read-otherwise.md) if the version that raised `max_items` lacks the query | `LateEventsAfterChangesIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
-| STRESS-7 | A zstd or snappy batch ends a node if no temporary folder had room at its start | `NativeCodecsTest` |
 | START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
 | HELP-1 | [A rescue misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s or more to save | `PeakFaultsTest` |

@@ -1,7 +1,9 @@
 package dev.weir.kafka.batch;
 
 import com.github.luben.zstd.util.Native;
+import com.github.luben.zstd.util.ZstdVersion;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +12,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.xerial.snappy.OSInfo;
+import org.xerial.snappy.SnappyError;
 
 /**
  * Loads the native code of zstd and snappy. Left alone, each would unpack it into {@code
@@ -27,7 +31,10 @@ public final class NativeCodecs {
 
   private NativeCodecs() {}
 
-  /** Only warns if no temporary folder will do, since the input may never need these codecs. */
+  /**
+   * Falls back on the copies for Linux that the build unpacks beside the jars. It only warns if
+   * those will not do either, since the input may never need these codecs.
+   */
   public static synchronized void load() {
     for (String parent : List.of(System.getProperty("java.io.tmpdir"), "/var/tmp", "/dev/shm")) {
       try {
@@ -39,6 +46,33 @@ public final class NativeCodecs {
         LOG.warn("Cannot unpack the code for zstd and snappy into {}: {}", parent, e.toString());
       }
     }
+    try {
+      if (!isLoaded) {
+        loadUnpacked();
+        isLoaded = true;
+      }
+    } catch (IOException | URISyntaxException | KafkaException | LinkageError | SnappyError e) {
+      LOG.warn("A batch in zstd or snappy will end this node: {}", e.toString());
+    }
+  }
+
+  private static void loadUnpacked() throws IOException, URISyntaxException {
+    Path jar = Path.of(Native.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Path folder = jar.resolveSibling("native");
+    String zstd = System.mapLibraryName("zstd-jni-" + ZstdVersion.VERSION);
+    String snappy = "org/xerial/snappy/native/" + OSInfo.getNativeLibFolderPathForCurrentOS();
+    Path ofZstd = folder.resolve(Path.of("linux", System.getProperty("os.arch"), zstd));
+    if (!Files.exists(ofZstd)) {
+      throw new UnsatisfiedLinkError("There is no " + ofZstd);
+    }
+    System.setProperty("ZstdNativePath", ofZstd.toString());
+    System.setProperty("org.xerial.snappy.lib.path", folder.resolve(snappy).toString());
+    loadBoth();
+  }
+
+  private static void loadBoth() throws IOException {
+    Native.load(); // First, since it is the larger, and only it can be tried again.
+    Compression.snappy().build().wrapForOutput(new ByteBufferOutputStream(0), BATCH_FORMAT).close();
   }
 
   private static void loadIn(Path folder) throws IOException {
@@ -46,11 +80,7 @@ public final class NativeCodecs {
         FOLDER_PROPERTIES.stream().filter(name -> System.getProperty(name) == null).toList();
     unset.forEach(name -> System.setProperty(name, folder.toString()));
     try {
-      Native.load(); // First, since it is the larger, and only it can be tried again.
-      Compression.snappy()
-          .build()
-          .wrapForOutput(new ByteBufferOutputStream(0), BATCH_FORMAT)
-          .close();
+      loadBoth();
     } finally {
       unset.forEach(System::clearProperty);
       try (var files = Files.newDirectoryStream(folder)) {

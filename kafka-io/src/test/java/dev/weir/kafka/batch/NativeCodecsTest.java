@@ -7,11 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NativeCodecsTest {
 
@@ -37,18 +35,6 @@ class NativeCodecsTest {
 
     assertThat(exitOf(codec, "-Djava.io.tmpdir=" + unusable, false)).isNotZero();
     assertThat(exitOf(codec, "-Djava.io.tmpdir=" + unusable, true)).isZero();
-  }
-
-  /** Each library is told its own folder, which stands for all the others being full too. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: STRESS-7, a codec needs some folder with room as the node starts",
-      withExceptions = AssertionError.class)
-  void aCodecNeedsNoFolderAtAll(@TempDir Path folder) throws Exception {
-    Path unusable = Files.createFile(folder.resolve("file"));
-
-    assertThat(exitOf("zstd", "-DZstdTempFolder=" + unusable, true)).isZero();
-    assertThat(exitOf("snappy", "-Dorg.xerial.snappy.tempdir=" + unusable, true)).isZero();
   }
 
   private static int exitOf(String codec, String property, boolean loads) throws Exception {

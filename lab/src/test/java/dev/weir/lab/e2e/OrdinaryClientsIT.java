@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class OrdinaryClientsIT {
@@ -59,8 +60,15 @@ class OrdinaryClientsIT {
   void everyCodecIsReadAndAbortedTransactionsCountForNothing() throws Exception {
     try (Site site = new Site(folder, "10s")) {
       site.createInput(2, "LogAppendTime");
+      if (OS.LINUX.isCurrentOs()) {
+        // Each codec is told to unpack itself where it cannot, as if every disk were full.
+        site.useJavaOptions(
+            "-DZstdTempFolder=%1$s -Dorg.xerial.snappy.tempdir=%1$s"
+                .formatted(site.write("no-folder", "")));
+      }
       site.startNode("--exact");
       site.awaitWindows(windows -> !windows.isEmpty());
+      site.useJavaOptions("");
 
       Impressions counted = new Impressions(site.input());
       Impressions aborted = new Impressions(site.input());
