@@ -10,7 +10,14 @@ public final class ShardAdvice {
   /** With so many rows for each millisecond of the deadline, a close takes about a fifth of it. */
   private static final long ROWS_PER_DEADLINE_MS = 40;
 
+  private static final int FEWEST_OF_A_LARGE_JOB = 4;
+
   private ShardAdvice() {}
+
+  /** Whether a job gets so many shards by default only for a large input or for many groups. */
+  public static boolean showsLargeJob(int shards) {
+    return shards >= FEWEST_OF_A_LARGE_JOB;
+  }
 
   /** At least 1. */
   public static int shardsFor(long rows, long deadlineMs) {

@@ -1,5 +1,6 @@
 package dev.weir.engine.cluster;
 
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.CommittedCheckpoint;
@@ -9,10 +10,12 @@ import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.warm.JitWarmUp;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Brings a node's readers and mergers into line with its latest {@link Assignment}. The group's
@@ -41,6 +44,8 @@ public final class AssignedWork {
   private final ReaderThreads readerThreads;
   private final MergerReplicas replicas;
   private final JitWarmUp warmUp;
+  private final Supplier<LatestSamplePlans> plans;
+  private final SeatChanges seatChanges;
 
   /** The partitions that it must hand over, and until when it waits for each of the others. */
   private final Set<Integer> toHandOver = new HashSet<>();
@@ -49,15 +54,22 @@ public final class AssignedWork {
 
   private Assignment assignment = Assignment.NONE;
   private boolean applied = true;
+  private boolean isSeated = true;
   private long releaseAtMs = Long.MAX_VALUE;
   private long handedOverMs;
 
   public AssignedWork(
-      NodeContext context, ReaderThreads readerThreads, MergerReplicas replicas, JitWarmUp warmUp) {
+      NodeContext context,
+      ReaderThreads readerThreads,
+      MergerReplicas replicas,
+      JitWarmUp warmUp,
+      Supplier<LatestSamplePlans> plans) {
     this.context = context;
     this.readerThreads = readerThreads;
     this.replicas = replicas;
     this.warmUp = warmUp;
+    this.plans = plans;
+    seatChanges = new SeatChanges(new DeadlineSchedule(context.compiled().job()), context.node());
   }
 
   boolean isWarm() {
@@ -73,8 +85,11 @@ public final class AssignedWork {
   Set<Integer> accept(Assignment next) {
     assignment = next;
     WorkPlacement.Share share = next.share();
-    warmUp.practiseOn(share.dryRun());
-    applied = false;
+    if (!share.waits()) { // An idle compiler would make it seem warm.
+      warmUp.practiseOn(share.dryRun());
+    }
+    applied = isSeated = false;
+    seatChanges.assigned(context.clock().nowMs());
     DeadlineSchedule schedule = new DeadlineSchedule(context.compiled().job());
     releaseAtMs = schedule.handoverMs(context.clock().nowMs());
     Set<Integer> stale = new HashSet<>(share.awaited());
@@ -104,10 +119,12 @@ public final class AssignedWork {
    * @param committed looks up the checkpoints of some partitions
    */
   void take(Function<Set<Integer>, Map<Integer, CommittedCheckpoint>> committed) {
+    if (!isSeated) {
+      takeSeats();
+    }
     if (applied) {
       return;
     }
-    replicas.take(assignment.share().seats(), assignment.share().leads());
     Set<Integer> gained = new HashSet<>(assignment.share().partitions());
     gained.removeAll(readerThreads.partitions());
     Map<Integer, CommittedCheckpoint> saved = committed.apply(gained);
@@ -125,6 +142,20 @@ public final class AssignedWork {
                 .map(CommittedCheckpoint::at)
                 .orElse(Checkpoint.startOf(context.manifest().firstWindowMs())));
       }
+    }
+  }
+
+  /** Until changes are due, it also keeps the shards that it publishes. */
+  private void takeSeats() {
+    WorkPlacement.Share share = assignment.share();
+    isSeated =
+        replicas.mergingLongWindows().isEmpty()
+            || seatChanges.areDue(plans.get().settledBeforeMs(), context.clock().nowMs());
+    if (isSeated) {
+      replicas.take(share.seats(), share.leads(), List.of());
+    } else {
+      var urgent = seatChanges.urgent(share.seats(), replicas.shards());
+      replicas.take(urgent, share.leads(), replicas.publishing());
     }
   }
 

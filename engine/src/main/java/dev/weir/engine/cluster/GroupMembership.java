@@ -163,7 +163,9 @@ public final class GroupMembership implements WorkerThread.Task {
   void given(WorkPlacement.Share share, int generation) {
     Assignment next = new Assignment(share, generation);
     placer.rebalanceEnded();
-    if (!share.equals(assignment.share()) && share.dryRun().isEmpty()) {
+    if (share.waits() && !assignment.share().waits()) {
+      LOG.info("Waiting a moment for other nodes to join, since none is at work yet");
+    } else if (!share.equals(assignment.share()) && share.dryRun().isEmpty()) {
       LOG.info(
           "Reading partitions {} and merging shards {}",
           share.partitions(),
@@ -196,6 +198,7 @@ public final class GroupMembership implements WorkerThread.Task {
       work.take(this::committed);
       placer.evenOut();
       askForWorkOnceWarm();
+      placer.placeGatheredNodes();
       placer.placeAddedPartitions();
       placer.followLeaders(topic -> consumer.partitionsFor(topic, Duration.ZERO));
     } catch (RetriableException | WakeupException e) {

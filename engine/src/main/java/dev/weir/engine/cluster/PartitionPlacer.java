@@ -40,6 +40,7 @@ final class PartitionPlacer implements AutoCloseable {
   private final Supplier<LatestSamplePlans> plans;
   private final Consumer<String> rebalance;
   private final RebalancePlanner balancer;
+  private final NodeGathering gathering;
   private final NodeStatusFollower statuses;
 
   private volatile LeaderZones leaders = LeaderZones.UNKNOWN;
@@ -69,6 +70,7 @@ final class PartitionPlacer implements AutoCloseable {
     this.plans = plans;
     this.rebalance = rebalance;
     balancer = new RebalancePlanner(context.manifest().shards());
+    gathering = new NodeGathering(context.manifest().shards());
     statuses = new NodeStatusFollower(context);
   }
 
@@ -118,13 +120,25 @@ final class PartitionPlacer implements AutoCloseable {
       List<WorkPlacement.Member> members, int partitionCount, Cluster cluster) {
     placedLast = true;
     leaders = leaders.following(partitionCount, number -> cluster.leaderFor(at(number)));
-    return balancer.place(members, partitionCount, plans.get().partitionEvents(), leaders);
+    long[] events = plans.get().partitionEvents();
+    return gathering.shares(
+        members,
+        context.clock().nowMs(),
+        some -> balancer.place(some, partitionCount, events, leaders));
+  }
+
+  /** It asks until it has placed them, since the consumer forgets a request during a rebalance. */
+  void placeGatheredNodes() {
+    if (gathering.isOver(context.clock().nowMs())) {
+      rebalance.accept("the job's first nodes have gathered");
+    }
   }
 
   /** Call when this node is given its share. It has ceased to lead unless it placed that. */
   void rebalanceEnded() {
     if (!placedLast) {
       balancer.standDown();
+      gathering.standDown();
       partitionsSeen = Map.of();
     }
     placedLast = false;

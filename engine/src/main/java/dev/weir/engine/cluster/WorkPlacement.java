@@ -59,6 +59,9 @@ public final class WorkPlacement {
       String zone,
       double cpusNeeded) {
 
+    /** The generation of one that has only just joined. */
+    public static final int NEVER_ASSIGNED = -1;
+
     /** An older version sends no speed or zone. */
     public Member {
       speed = speed > 0 ? speed : 1;
@@ -104,6 +107,7 @@ public final class WorkPlacement {
    * @param awaited those of its partitions that another member must hand over first
    * @param given the partitions that it must hand over to other members
    * @param leads the shards that it should lead
+   * @param waits whether it has nothing only because {@linkplain NodeGathering more are joining}
    */
   public record Share(
       List<Integer> partitions,
@@ -112,12 +116,16 @@ public final class WorkPlacement {
       List<Integer> dryRun,
       List<Integer> awaited,
       List<Integer> given,
-      List<Integer> leads) {
+      List<Integer> leads,
+      boolean waits) {
 
     public static final Share NOTHING =
-        new Share(List.of(), Map.of(), 1, List.of(), List.of(), List.of(), List.of());
+        new Share(List.of(), Map.of(), 1, List.of(), List.of(), List.of(), List.of(), false);
 
-    /** An older version sends none of the last four. */
+    public static final Share WAITING =
+        new Share(List.of(), Map.of(), 1, List.of(), List.of(), List.of(), List.of(), true);
+
+    /** An older version sends none of the last five. */
     public Share {
       dryRun = dryRun == null ? List.of() : dryRun;
       awaited = awaited == null ? List.of() : awaited;
@@ -411,6 +419,16 @@ public final class WorkPlacement {
     return relievesAZone;
   }
 
+  /** The senior claims a vacant shard. If both replicas are new, it is the one that should lead. */
+  private List<String> bySeniority(int shard, String leader) {
+    List<Member> members = seats.get(shard).stream().map(holder -> holder.member).toList();
+    boolean areNew = members.stream().noneMatch(member -> member.shards().contains(shard));
+    return members.stream()
+        .map(Member::node)
+        .sorted(Comparator.comparing(node -> areNew && !node.equals(leader)))
+        .toList();
+  }
+
   /** By node. */
   public Map<String, Share> shares() {
     List<List<String>> replicas =
@@ -421,7 +439,7 @@ public final class WorkPlacement {
     for (Holder holder : holders) {
       Map<Integer, List<String>> own = new TreeMap<>();
       for (int shard : holder.shards) {
-        own.put(shard, replicas.get(shard));
+        own.put(shard, bySeniority(shard, leading.get(shard)));
       }
       Member member = holder.member;
       List<Integer> held = List.copyOf(holder.partitions);
@@ -441,7 +459,8 @@ public final class WorkPlacement {
                   .filter(p -> p < loads.length && lastHolders[p] == holder)
                   .filter(p -> Collections.binarySearch(held, p) < 0)
                   .toList(),
-              own.keySet().stream().filter(n -> leading.get(n).equals(member.node())).toList()));
+              own.keySet().stream().filter(n -> leading.get(n).equals(member.node())).toList(),
+              false));
     }
     return shares;
   }

@@ -78,10 +78,13 @@ public final class MergerReplicas implements AutoCloseable {
   /**
    * Makes these the node's shards. Each comes with the nodes that merge it, the senior first. It is
    * the preferred leader of some.
+   *
+   * @param kept those that go on for now, even if they are not among them
    */
-  public synchronized void take(Map<Integer, List<String>> shards, List<Integer> leads) {
+  public synchronized void take(
+      Map<Integer, List<String>> shards, List<Integer> leads, List<Integer> kept) {
     for (int shard : shards()) {
-      if (!shards.containsKey(shard)) {
+      if (!shards.containsKey(shard) && !kept.contains(shard)) {
         running.remove(shard).workers().forEach(WorkerThread::stop);
       }
     }
@@ -100,8 +103,8 @@ public final class MergerReplicas implements AutoCloseable {
             var settings = new Merger.Settings(shard, context.exact(), room, forPartials);
             running.put(shard, start(settings, nodes));
           }
-          running.get(shard).replica().isPreferred(leads.contains(shard));
         });
+    running.forEach((shard, its) -> its.replica().isPreferred(leads.contains(shard)));
     if (isWarm) {
       becomeWarm();
     }

@@ -1,6 +1,7 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.ShardAdvice;
 import dev.weir.core.merge.MergerDrill;
 import dev.weir.core.sample.MadeUpPartials;
 import dev.weir.engine.NodeContext;
@@ -12,9 +13,6 @@ import org.slf4j.LoggerFactory;
 final class MergerWarmUp implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(MergerWarmUp.class);
-
-  /** A job gets this many by default only for a large input or for many groups. */
-  private static final int FEWEST_SHARDS = 4;
 
   private static final long REST_MS = 100;
   private static final long LONGEST_STEP_MS = 500;
@@ -37,7 +35,8 @@ final class MergerWarmUp implements WorkerThread.Task {
   }
 
   static boolean pays(NodeContext context) {
-    return context.manifest().shards() >= FEWEST_SHARDS && MadeUpPartials.suit(context.compiled());
+    return ShardAdvice.showsLargeJob(context.manifest().shards())
+        && MadeUpPartials.suit(context.compiled());
   }
 
   @Override

@@ -72,7 +72,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
         new GroupMembership(
             context,
             offer,
-            new AssignedWork(context, readerThreads, replicas, warmUp),
+            new AssignedWork(context, readerThreads, replicas, warmUp, plans),
             plans,
             restores);
     // These close in reverse: reader threads save their work, membership commits it and leaves, and

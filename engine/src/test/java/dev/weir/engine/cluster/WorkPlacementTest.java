@@ -168,7 +168,8 @@ class WorkPlacementTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of(0)));
+                List.of(0),
+                false));
     assertThat(placement(List.of(merger)).shares().get("merger").partitions()).isEmpty();
   }
 
@@ -264,6 +265,20 @@ class WorkPlacementTest {
 
     cpus.remove("n0");
     assertThat(place().get("n1").awaited()).isEmpty();
+  }
+
+  @Test
+  void theFirstToClaimANewShardIsTheOneThatShouldLeadIt() {
+    shards = 24;
+    join(8);
+
+    place()
+        .forEach(
+            (node, share) ->
+                assertThat(share.seats().keySet())
+                    .filteredOn(shard -> share.seats().get(shard).get(0).equals(node))
+                    .hasSize(3)
+                    .containsExactlyElementsOf(share.leads()));
   }
 
   private static List<String> seated(Map<String, Share> shares, int shard) {

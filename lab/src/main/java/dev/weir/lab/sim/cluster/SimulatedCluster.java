@@ -44,7 +44,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final RescueTopic rescueTopic;
   private final SimulatedComposerTopics composerTopics;
-  private final SimulatedConsumerGroup group = new SimulatedConsumerGroup(this);
+  private final SimulatedConsumerGroup group;
   private final Invariants invariants = new Invariants(this);
   private final SimulationAuditor recorder;
   private final NavigableMap<Long, List<Runnable>> agenda = new TreeMap<>();
@@ -76,6 +76,7 @@ public final class SimulatedCluster {
         IntStream.range(0, config.shards())
             .mapToObj(s -> new SimulatedShardTopics(broker(s + 1)))
             .toList();
+    group = new SimulatedConsumerGroup(this);
     config.machines().forEach(this::start);
   }
 

@@ -3,6 +3,7 @@ package dev.weir.lab.sim.cluster;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.cluster.LeaderZones;
+import dev.weir.engine.cluster.NodeGathering;
 import dev.weir.engine.cluster.WorkPlacement;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class SimulatedConsumerGroup {
   private static final long CALM = Long.MAX_VALUE;
 
   private final SimulatedCluster cluster;
+  private final NodeGathering gathering;
   private final Map<SimulatedNode, Long> heardMs = new LinkedHashMap<>();
   private final Map<Integer, List<Commit>> checkpoints = new HashMap<>();
   private Map<String, WorkPlacement.Share> shares = Map.of();
@@ -40,6 +42,7 @@ final class SimulatedConsumerGroup {
 
   SimulatedConsumerGroup(SimulatedCluster cluster) {
     this.cluster = cluster;
+    gathering = new NodeGathering(cluster.blueprint().shards());
   }
 
   void heartbeat(SimulatedNode node) {
@@ -59,19 +62,19 @@ final class SimulatedConsumerGroup {
       heardMs.replaceAll((node, ms) -> Math.max(ms, nowMs - SESSION_MS / 2));
       return;
     }
-    if (heardMs.values().removeIf(ms -> nowMs - ms > SESSION_MS)) {
+    if (heardMs.values().removeIf(ms -> nowMs - ms > SESSION_MS) || gathering.isOver(nowMs)) {
       unsettle();
     }
     if (!evenedOut && partitionEvents().length > 0) {
       evenedOut = true;
-      if (placement().peakLoadRatio() < RELIEF_WORTH_A_REBALANCE) {
+      if (placement(members()).peakLoadRatio() < RELIEF_WORTH_A_REBALANCE) {
         unsettle();
       }
     }
     // A rebalance waits for every member, so one that is frozen holds it up for a whole session.
     if (nowMs - REBALANCE_MS >= unsettledMs
         && heardMs.values().stream().allMatch(ms -> ms == nowMs)) {
-      shares = placement().shares();
+      shares = gathering.shares(members(), nowMs, working -> placement(working).shares());
       generation++;
       unsettledMs = CALM;
       cluster.mark(ExercisedEdgeCase.REBALANCE);
@@ -82,9 +85,13 @@ final class SimulatedConsumerGroup {
     unsettledMs = Math.min(unsettledMs, cluster.nowMs());
   }
 
-  private WorkPlacement placement() {
+  private List<WorkPlacement.Member> members() {
+    return heardMs.keySet().stream().map(SimulatedNode::asMember).toList();
+  }
+
+  private WorkPlacement placement(List<WorkPlacement.Member> members) {
     return new WorkPlacement(
-        heardMs.keySet().stream().map(SimulatedNode::asMember).toList(),
+        members,
         cluster.blueprint().partitions(),
         cluster.blueprint().shards(),
         partitionEvents(),

@@ -48,7 +48,7 @@ final class SimulatedHelper {
 
   /** Does a step's reading and writing. */
   void step(long nowMs, Set<Integer> shards) {
-    if (node.machine().reads()) {
+    if (node.machine().reads() && node.isAvailable()) {
       report(nowMs);
     }
     follow(nowMs);

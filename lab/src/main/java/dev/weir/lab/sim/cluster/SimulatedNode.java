@@ -39,6 +39,7 @@ final class SimulatedNode {
   private final SamplePlan[] planOfShard;
   private LatestSamplePlans plans;
   private int generation;
+  private boolean isAvailable;
 
   /** Null unless it merges shard 0 of a job with composed windows. */
   private SimulatedComposer composer;
@@ -60,6 +61,9 @@ final class SimulatedNode {
 
   /** The share of its CPU that a neighbour leaves it. */
   double cpuShare = 1;
+
+  /** Whether it tells the group that its code is not compiled yet. It makes no dry run. */
+  boolean isCold;
 
   SimulatedNode(
       SimulatedCluster cluster,
@@ -126,6 +130,7 @@ final class SimulatedNode {
 
   private void take(WorkPlacement.Share share) {
     generation = cluster.group().generation();
+    isAvailable |= !share.waits();
     membership.given(share, generation, cluster.nowMs());
     replicas.keySet().retainAll(share.seats().keySet());
     share
@@ -147,8 +152,8 @@ final class SimulatedNode {
         1,
         machine.reads(),
         machine.merges(),
-        false,
-        generation,
+        isCold,
+        generation == 0 ? WorkPlacement.Member.NEVER_ASSIGNED : generation,
         membership.partitions(),
         List.copyOf(replicas.keySet()),
         "",
@@ -180,6 +185,11 @@ final class SimulatedNode {
     if (fault != null) {
       fault.run();
     }
+  }
+
+  /** Whether it offers its CPU for rescues. */
+  boolean isAvailable() {
+    return isAvailable || !isCold;
   }
 
   boolean hears() {
