@@ -78,14 +78,17 @@ final class LeaderShare {
    * Whether this standby should claim now. It takes a yes to have been acted on.
    *
    * @param readToMs how far it has read the shard's partials
+   * @param owedSinceMs the end of the shard's oldest unpublished window
    */
-  boolean isTurn(List<String> replicas, long readToMs, long nowMs) {
+  boolean isTurn(List<String> replicas, long readToMs, long owedSinceMs, long nowMs) {
     // The first shard's leader has a composer beside it, so it stays. Until the deadline, a leader
-    // may owe a receipt.
+    // may owe a receipt. A claim would abort the write of a late result, so that has a while
+    // longer.
     long sinceCloseMs = nowMs - schedule.windowOf(nowMs);
     if (shard == 0
         || readToMs < schedule.windowOf(nowMs)
         || sinceCloseMs <= schedule.deadlineMs()
+        || (owedSinceMs <= nowMs && sinceCloseMs < schedule.windowLengthMs() / 2)
         || sinceCloseMs >= schedule.windowLengthMs() - schedule.settlingInMs()) {
       return false;
     }

@@ -232,7 +232,9 @@ public final class MergerReplica {
       claim();
       return;
     }
-    if (mayClaim && mayHaveLongWindows() && share.isTurn(replicas, detector.readToMs(), nowMs)) {
+    if (mayClaim
+        && mayHaveLongWindows()
+        && share.isTurn(replicas, detector.readToMs(), owedSinceMs, nowMs)) {
       claim();
       return;
     }

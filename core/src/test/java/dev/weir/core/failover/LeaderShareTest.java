@@ -18,33 +18,41 @@ class LeaderShareTest {
 
   @Test
   void onlyThePreferredReplicaClaimsAndNeverTheFirstShard() {
-    assertThat(share(1, true).isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
-    assertThat(share(1, false).isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isFalse();
-    assertThat(share(0, true).isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isFalse();
+    assertThat(share(1, true).isTurn(List.of("a", "b"), CAUGHT_UP, window(2), QUIET_MS)).isTrue();
+    assertThat(share(1, false).isTurn(List.of("a", "b"), CAUGHT_UP, window(2), QUIET_MS)).isFalse();
+    assertThat(share(0, true).isTurn(List.of("a", "b"), CAUGHT_UP, window(2), QUIET_MS)).isFalse();
   }
 
   @Test
   void itClaimsOnlyWhenItHasCaughtUpAndNoCloseIsNear() {
     List<String> nodes = List.of("a", "b");
 
-    assertThat(preferred.isTurn(nodes, window(1) - 1, QUIET_MS)).isFalse();
-    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(1) + 1900)).isFalse();
-    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(2) - 3000)).isFalse();
-    assertThat(preferred.isTurn(nodes, CAUGHT_UP, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(nodes, window(1) - 1, window(2), QUIET_MS)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(2), window(1) + 1900)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(2), window(2) - 3000)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(2), QUIET_MS)).isTrue();
+  }
+
+  @Test
+  void itLetsALateResultBeWrittenUnlessThatTakesHalfAWindow() {
+    List<String> nodes = List.of("a", "b");
+
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(1), window(1) + 2100)).isFalse();
+    assertThat(preferred.isTurn(nodes, CAUGHT_UP, window(1), window(1) + 5000)).isTrue();
   }
 
   @Test
   void itClaimsOnceForEachPartner() {
-    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
-    assertThat(preferred.isTurn(List.of("b", "a"), CAUGHT_UP, QUIET_MS)).isFalse();
-    assertThat(preferred.isTurn(List.of("a2", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, window(2), QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(List.of("b", "a"), CAUGHT_UP, window(2), QUIET_MS)).isFalse();
+    assertThat(preferred.isTurn(List.of("a2", "b"), CAUGHT_UP, window(2), QUIET_MS)).isTrue();
   }
 
   @Test
   void itTakesTheShardBackIfItHasPublishedSince() {
-    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, window(2), QUIET_MS)).isTrue();
     preferred.published(window(1), QUIET_MS);
-    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, QUIET_MS)).isTrue();
+    assertThat(preferred.isTurn(List.of("a", "b"), CAUGHT_UP, window(2), QUIET_MS)).isTrue();
   }
 
   private static LeaderShare share(int shard, boolean isPreferred) {

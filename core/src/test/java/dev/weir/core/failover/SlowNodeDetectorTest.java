@@ -207,7 +207,9 @@ class SlowNodeDetectorTest {
             ? Set.of(Sign.LEADS, Sign.OFFERS_LEAD)
             : Set.of(Sign.LEADS);
     standby.share().hear(sent(leader, signs, Optional.empty(), nowMs), false, nowMs);
-    if (standby.share().isTurn(List.of("n" + leader.node(), "n" + standby.node()), nowMs, nowMs)) {
+    if (standby
+        .share()
+        .isTurn(List.of("n" + leader.node(), "n" + standby.node()), nowMs, Long.MAX_VALUE, nowMs)) {
       windowsOfClaims.add(windows);
       Collections.reverse(replicas);
       leader.share().hear(sent(standby, Set.of(Sign.LEADS), Optional.empty(), nowMs), false, nowMs);
