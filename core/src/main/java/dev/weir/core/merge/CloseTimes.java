@@ -7,7 +7,9 @@ import dev.weir.core.job.DeadlineSchedule;
  * that is read whole is worth far more than one that is not, and is also quicker to close. So a
  * shard with quick closes waits a little longer. Any other could hardly be on time with input
  * missing, so it waits as for a late window, unless that was in vain for the last. See {@code
- * journal/decisions/the-slowest-reader.md}.
+ * journal/decisions/the-slowest-reader.md}. So does a new replica, which has timed no close, and
+ * one whose window is being rescued, since its node may have just taken over the dead nodes'
+ * shards.
  *
  * <p>A shard with few groups and quick closes waits that little longer only for helpers, whose
  * partials come late and may be slow to save.
@@ -24,7 +26,7 @@ final class CloseTimes {
   private long earlierMs;
 
   private boolean hasManyGroups;
-  private boolean wasWhole;
+  private boolean wasWhole = true;
 
   CloseTimes(DeadlineSchedule schedule) {
     this.schedule = schedule;
@@ -36,6 +38,11 @@ final class CloseTimes {
     lastMs = Math.max(1, closeMs);
   }
 
+  /** Tells it whether the live window has many groups, which counts until it has timed a close. */
+  void expect(boolean manyGroups) {
+    hasManyGroups = lastMs == 0 ? manyGroups : hasManyGroups;
+  }
+
   /** Tells it whether the last window that was committed had been read to its end. */
   void wasWhole(boolean isWhole) {
     wasWhole = isWhole;
@@ -44,6 +51,7 @@ final class CloseTimes {
   /** A window with few groups was late, so nothing is known, and the usual cutoff holds. */
   void forget() {
     lastMs = earlierMs = 0;
+    hasManyGroups = false;
   }
 
   /**
@@ -56,10 +64,11 @@ final class CloseTimes {
     long lateMs = schedule.endMs(0) + schedule.deadlineMs() - DeadlineSchedule.LATE_MARGIN_MS;
     long spareMs =
         lateMs - stepMs - schedule.cutoffMs(0) - SLOWER_IF_MISSING * Math.max(lastMs, earlierMs);
-    if (lastMs == 0 || !(hasManyGroups || awaitsHelpers)) {
-      return 0;
-    } else if (hasManyGroups && spareMs < 2 * stepMs && wasWhole && isOldest) {
+    boolean mayBeSlow = lastMs == 0 || awaitsHelpers || spareMs < 2 * stepMs;
+    if (hasManyGroups && mayBeSlow && wasWhole && isOldest) {
       return schedule.deadlineMs();
+    } else if (lastMs == 0 || !(hasManyGroups || awaitsHelpers)) {
+      return 0;
     }
     return Math.max(0, Math.min(2 * stepMs, spareMs));
   }

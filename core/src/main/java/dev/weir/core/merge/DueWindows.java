@@ -140,7 +140,8 @@ final class DueWindows {
     progressMs = resumedMs = nowMs;
   }
 
-  Optional<Long> next(long nowMs, long readToMs) {
+  Optional<Long> next(long nowMs, long readToMs, boolean hasLongWindows) {
+    closes.expect(hasLongWindows);
     for (long w = schedule.liveWindow(nowMs) - schedule.windowLengthMs();
         schedule.endMs(w) <= nowMs;
         w += schedule.windowLengthMs()) {

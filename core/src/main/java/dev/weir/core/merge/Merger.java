@@ -288,7 +288,7 @@ public final class Merger {
    * @param readToMs every partial that was saved before this time has been accepted
    */
   public Optional<Long> due(long nowMs, long readToMs) {
-    return due.next(nowMs, readToMs);
+    return due.next(nowMs, readToMs, hasLongWindows());
   }
 
   /**

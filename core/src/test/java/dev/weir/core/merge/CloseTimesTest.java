@@ -29,6 +29,19 @@ class CloseTimesTest {
   }
 
   @Test
+  void soDoesTheFirstLongWindowOfANewReplica() {
+    CloseTimes times = after();
+    times.expect(true);
+
+    assertThat(times.graceMs(true, false)).isGreaterThan(700);
+  }
+
+  @Test
+  void andOneThatIsBeingRescuedThoughClosesWereQuick() {
+    assertThat(after(50, 50).graceMs(true, true)).isGreaterThan(700);
+  }
+
+  @Test
   void laterWindowsOfAnOutageDoNotWait() {
     CloseTimes times = after(300, 300);
     assertThat(times.graceMs(false, false)).isZero();
