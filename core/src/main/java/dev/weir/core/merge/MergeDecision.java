@@ -41,7 +41,7 @@ public record MergeDecision(
    * move a digit, which includes adding a field to the published records. Replay declines the
    * windows of every other method.
    */
-  public static final int METHOD = 28;
+  public static final int METHOD = 29;
 
   /** From this method on, only the evidence at a record's end depends on the method. */
   private static final int FIRST_METHOD_OF_LAYOUT = 26;

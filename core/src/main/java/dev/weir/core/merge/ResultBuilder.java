@@ -7,6 +7,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
@@ -293,7 +294,7 @@ public final class ResultBuilder {
 
   /** The tail's rows are made a block at a time, with no objects, unless they have more to say. */
   private void addRows(TailGroups tail, Optional<SkippedRangeBounds> skipped) {
-    TailSkips skips = new TailSkips(tail, sums);
+    TailSkips skips = new TailSkips(tail, sums, compiled.job().bounds() == Job.Bounds.LEARNED);
     TailBounds[] bySource = new TailBounds[caps.length];
     Arrays.setAll(
         bySource, source -> new TailBounds(compiled, output, source, sums, skips, skipped));
@@ -304,7 +305,7 @@ public final class ResultBuilder {
     rows.names().reserve(0, rows.names().start(rows.size()) + names.start(names.size()));
     int[] groups = new int[BoundColumns.MOST_ROWS];
     byte[] flags = new byte[groups.length];
-    int[] all = tail.listRows();
+    int[] all = tail.listRows(skips);
     for (int from = 0; from < all.length; from += groups.length) {
       int count = Math.min(groups.length, all.length - from);
       System.arraycopy(all, from, groups, 0, count);

@@ -249,7 +249,7 @@ final class TailBounds {
       // Its blocks are not kept apart, so if it is in any, totals must take it to err with all
       // others.
       double replicates = deviation == 0 ? IN_NO_BLOCK : Double.NaN;
-      into.setError(row, SkippedRangeBounds.withFewDigits(error), replicates);
+      into.setError(row, SkippedRangeBounds.withFewDigits(TailRounding.error(error)), replicates);
     }
   }
 
@@ -260,8 +260,9 @@ final class TailBounds {
   private static void setWithFewDigits(
       BoundColumns into, int row, double estimate, double low, double high) {
     double parts = estimate < ESTIMATE_PARTS ? ESTIMATE_PARTS : 1;
-    double lower = low < 100 ? Math.floor(8 * low) / 8 : Math.floor(low);
-    double higher = SkippedRangeBounds.withFewDigits(high);
+    double coarse = TailRounding.low(low, estimate);
+    double lower = coarse < 100 ? Math.floor(8 * coarse) / 8 : Math.floor(coarse);
+    double higher = SkippedRangeBounds.withFewDigits(TailRounding.high(high, estimate));
     double rounded = Math.rint(estimate * parts) / parts;
     into.set(row, Math.max(lower, Math.min(higher, rounded)), lower, higher);
   }

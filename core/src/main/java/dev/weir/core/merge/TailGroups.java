@@ -173,14 +173,19 @@ final class TailGroups {
   }
 
   /** Those that are among these and have any event of the query, in their {@link TailOrder}. */
-  int[] listRows() {
+  int[] listRows(TailSkips skips) {
     int[] groups = new int[rows()];
     for (int group = 0, count = 0; count < groups.length; group++) {
       groups[count] = group;
       count += values[0][group] > 0 ? 1 : 0;
     }
     return TailOrder.of(
-        groups, values, source -> output.sources().get(source).term() == 0, names());
+        groups,
+        values,
+        skips.amounts,
+        skips.deviations,
+        source -> output.sources().get(source).term() == 0,
+        names());
   }
 
   int rows() {

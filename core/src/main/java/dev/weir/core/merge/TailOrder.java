@@ -35,20 +35,51 @@ final class TailOrder {
     ranks = new short[allGroups];
   }
 
-  /** Takes the groups' array over. The values are by source and group. */
-  static int[] of(int[] groups, double[][] values, IntPredicate isCount, GroupNames names) {
+  /**
+   * Takes the groups' array over. The figures are by source and group.
+   *
+   * @param skipped null if nothing was, and so are its {@code deviations}
+   */
+  static int[] of(
+      int[] groups,
+      double[][] values,
+      double[][] skipped,
+      double[][] deviations,
+      IntPredicate isCount,
+      GroupNames names) {
     int[] counts = IntStream.range(0, values.length).filter(isCount).toArray();
     int sum = IntStream.range(0, values.length).filter(isCount.negate()).max().orElse(-1);
     TailOrder order = new TailOrder(groups, values[0].length);
     if (sum >= 0) {
-      order.bySum(values[sum], 0);
-      order.bySum(values[sum], RANK_BITS);
+      double[] sums = skipped == null ? values[sum] : plus(values[sum], skipped[sum]);
+      order.bySum(sums, 0);
+      order.bySum(sums, RANK_BITS);
     }
     order.byLength(names);
     for (int i = Math.max(0, counts.length - COUNTS_IN_THE_ORDER); i < counts.length; i++) {
+      if (skipped != null) {
+        order.byRounded(skipped[counts[i]]);
+        order.byRounded(deviations[counts[i]]);
+      }
       order.byCount(values[counts[i]]);
     }
     return order.groups;
+  }
+
+  private static double[] plus(double[] some, double[] others) {
+    double[] sums = some.clone();
+    for (int group = 0; group < sums.length; group++) {
+      sums[group] += others[group];
+    }
+    return sums;
+  }
+
+  /** Brings equal figures together, if they have few bits: four of the exponent, and seven more. */
+  private void byRounded(double[] figures) {
+    for (int group = 0; group < ranks.length; group++) {
+      ranks[group] = (short) ((Double.doubleToRawLongBits(figures[group]) >>> 45) & LAST_RANK);
+    }
+    sort();
   }
 
   private void bySum(double[] sums, int shift) {

@@ -25,6 +25,8 @@ class TailOrderTest {
         TailOrder.of(
             listed.stream().mapToInt(n -> n).toArray(),
             new double[][] {events, sums, clicks},
+            null,
+            null,
             source -> source != 1,
             names);
 

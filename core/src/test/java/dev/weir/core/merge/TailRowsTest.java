@@ -33,6 +33,20 @@ class TailRowsTest {
     assertThat(runs + 1).isEqualTo(counts.stream().distinct().count());
   }
 
+  /** A row costs half the bytes if it ends as the one before did. */
+  @Test
+  void soDoMostRowsIfEachRangeWasSkippedWithAnotherChance() {
+    List<List<Bound>> counts =
+        lastRows((reader, step) -> 0.3 + (step * 37 + reader * 11) % 100 / 200.0).stream()
+            .map(row -> row.subList(IMPRESSIONS, CTR + 1))
+            .toList();
+
+    long runs =
+        IntStream.range(1, ROWS).filter(n -> !counts.get(n).equals(counts.get(n - 1))).count();
+
+    assertThat(runs).isLessThan(ROWS / 20);
+  }
+
   @Test
   void anExtrapolatedRatioHasFewDigitsAndStillHoldsAllThatItsSumsAllow() {
     List<List<Bound>> rows = lastRows((reader, step) -> reader == 0 && step > 80 ? 0.5 : 1);

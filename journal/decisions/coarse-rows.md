@@ -1,0 +1,26 @@
+# How many digits should an extrapolated row have?
+
+Status: current. It follows [rows like their neighbours](rows-like-their-neighbours.md).
+
+**Problem.** That entry's savings need neighbouring rows to end alike. They do if one reader skipped a little. If all readers skip, each range has odds of its own, so no two small groups have the same estimate of a count.
+A row then took 131 bytes, against 53 to 60 for an exact one, and every byte goes to three replicas and to each consumer.
+
+**Choice.** A tail's figures are rounded to what their errors justify (`TailRounding`), and rows with the same rounded counts come together (`TailOrder`). The method is now 29.
+
+- An estimate moves to a multiple of a power of 2, by under a quarter of its standard error. It is rounded **at random**, with one seeded draw for a window, so long totals have no bias. The variance of that is added to the row's.
+- A standard error rises by under a sixteenth, and the arms are made from that. Each end then moves outwards by under a sixteenth of its arm.
+- Estimates of `bounds: worst_case` are not rounded, and nor is the head.
+
+| Steps: of the error, the arm, the error itself | Bytes a row | As blocks alone | Width of spend's bounds |
+|---|--:|--:|--:|
+| As before | 131 | 48 | 1 |
+| **1/4, 1/16, 1/16** | **88** | **30** | **1.035** |
+| 1/2, 1/32, 1/16 | 87 | 29 | 1.029 |
+| 1/2, 1/16, 1/8 | 83 | 28 | 1.054 |
+| 1/4, 1/8, 1/8 | 84 | 28 | 1.069 |
+
+That is for twelve readers that skip 40%. The second of the four is as good, but moves an estimate twice as far. If a quarter of 24 readers skip, 112 bytes became 75, and if those skip less, 84 became 64.
+The share of spend within ±1% did not move by more than 0.001 in any of these.
+
+**Method.** One real reader of one core read 100 partitions of the large load at 2M events/s, for 24 shards. A throwaway program gave three shards' mergers copies of its partials, from four windows, as those of 12 or 24 readers.
+So a shard had 71,000 rows, but fewer groups of one event than at full size. No time at full size was measured for this entry.
