@@ -9,7 +9,7 @@ A row then took 131 bytes, against 53 to 60 for an exact one, and every byte goe
 
 - An estimate moves to a multiple of a power of 2, by under a quarter of its standard error. It is rounded **at random**, with one seeded draw for a window, so long totals have no bias. The variance of that is added to the row's.
 - A standard error rises by under a sixteenth, and the arms are made from that. Each end then moves outwards by under a sixteenth of its arm.
-- Estimates of `bounds: worst_case` are not rounded, and nor is the head.
+- Estimates of `bounds: worst-case` are not rounded, and nor is the head.
 
 | Steps: of the error, the arm, the error itself | Bytes a row | As blocks alone | Width of spend's bounds |
 |---|--:|--:|--:|
