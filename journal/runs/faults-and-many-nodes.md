@@ -1,0 +1,6 @@
+# What breaks at the limits?
+
+## The first run
+
+**Questions,** written before it. With a third of the large load and all of its groups, where does the time go when a job starts under load, when a zone's nodes die in a burst, and when readers must skip?
+Then, at 8M events/s, are 250 nodes on time, and which cost grows with their number? One machine holds neither 24 shards with their own cores nor 250 JVMs, and the earlier runs kept no profile.
