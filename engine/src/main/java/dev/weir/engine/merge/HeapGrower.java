@@ -8,6 +8,7 @@ import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -48,13 +49,20 @@ final class HeapGrower implements WorkerThread.Task {
   private final DeadlineSchedule schedule;
   private final LongSupplier clock;
   private final LongSupplier strata;
+  private final BooleanSupplier isClosing;
 
   /** At first it is what any merger's heap soon comes to. */
   private long touchedBytes = 256L << 20;
 
   private long settlesAtMs = Long.MAX_VALUE;
 
-  HeapGrower(Heap heap, DeadlineSchedule schedule, LongSupplier clock, LongSupplier strata) {
+  HeapGrower(
+      Heap heap,
+      DeadlineSchedule schedule,
+      LongSupplier clock,
+      LongSupplier strata,
+      BooleanSupplier isClosing) {
+    this.isClosing = isClosing;
     this.heap = heap;
     this.schedule = schedule;
     this.clock = clock;
@@ -91,14 +99,19 @@ final class HeapGrower implements WorkerThread.Task {
   private boolean fillsTo(long bytes) {
     List<Object> held = new ArrayList<>();
     try {
-      while (heap.usedBytes() < bytes && QuietCollector.isQuiet(schedule, clock.getAsLong())) {
+      while (heap.usedBytes() < bytes && isQuiet()) {
         held.add(heap.fill(STEP_BYTES));
         settlesAtMs = clock.getAsLong() + SETTLING_MS;
       }
-      return QuietCollector.isQuiet(schedule, clock.getAsLong());
+      return isQuiet();
     } finally {
       Reference.reachabilityFence(held);
     }
+  }
+
+  /** It is wanted most after the node has taken on shards, which is when a close is late. */
+  private boolean isQuiet() {
+    return QuietCollector.isQuiet(schedule, clock.getAsLong()) && !isClosing.getAsBoolean();
   }
 
   @Override

@@ -118,7 +118,10 @@ public final class MergerReplicas implements AutoCloseable {
         () -> running.values().stream().mapToLong(each -> each.replica().tailStrata()).sum();
     return QuietCollector.serialHeap()
         .<WorkerThread.Task>map(heap -> new QuietCollector(heap, schedule, clock))
-        .or(() -> HeapGrower.g1Heap().map(heap -> new HeapGrower(heap, schedule, clock, strata)));
+        .or(
+            () ->
+                HeapGrower.g1Heap()
+                    .map(heap -> new HeapGrower(heap, schedule, clock, strata, this::isClosing)));
   }
 
   /** How many strata a merger may hold in so much of the heap. */

@@ -14,6 +14,7 @@ class HeapGrowerTest {
   private long usedBytes = 256 * MIB;
   private long fillMs;
   private int settlings;
+  private boolean isClosing;
 
   private final HeapGrower grower =
       new HeapGrower(
@@ -42,7 +43,8 @@ class HeapGrowerTest {
           },
           new DeadlineSchedule(10_000, 2000),
           () -> nowMs,
-          () -> strata);
+          () -> strata,
+          () -> isClosing);
 
   @Test
   void itGrowsTheHeapForManyStrataAndNotAgainForAFewMore() {
@@ -87,6 +89,15 @@ class HeapGrowerTest {
     fillMs = 50;
     assertThat(grow()).isBetween(400L, 500L);
     assertThat(nowMs).isLessThan(8000);
+  }
+
+  @Test
+  void norWhileACloseIsLate() {
+    isClosing = true;
+    assertThat(grow()).isEqualTo(256);
+
+    isClosing = false;
+    assertThat(grow()).isGreaterThan(1900);
   }
 
   private long grow() {
