@@ -66,6 +66,12 @@ public final class HelpPlanner {
   /** A plan's cost grows with the nodes and partitions. So many earn it a rest of 1 ms. */
   private static final int SIZE_PER_MS_OF_REST = 100;
 
+  /** Fewer rivals would take about as long as the reader that they are to overtake. */
+  private static final int FEWEST_IN_A_TEAM = 3;
+
+  /** A reader that still owes some offsets, and the owner that may yet send them itself. */
+  private record Debtor(String reader, String owner) {}
+
   private record Reported(ShardGaps gaps, long atMs) {}
 
   private final HelpSchedule times;
@@ -136,6 +142,10 @@ public final class HelpPlanner {
   /**
    * A lender that was out of touch may have lost the partition, and its successor reads on. But a
    * rescue that goes on beside its owner is of no use without the ranges that it has lent.
+   *
+   * <p>An owner that wakes during a close may lend what its rescuers have already. Nobody reads
+   * that for it, so its own partial leaves a hole, and only all of the rescuers' together can
+   * replace it.
    */
   private void takeOffer(String lender, HelpTask lent) {
     Gap gap = lent.gap();
@@ -144,7 +154,10 @@ public final class HelpPlanner {
             .filter(owner -> !owner.node().equals(lender))
             .filter(owner -> owner.at().windowMs() == gap.windowMs())
             .anyMatch(owner -> owner.at().owesFrom(gap.windowMs()) < gap.to());
-    if (gap.isTail() && book.settleTail(gap)) {
+    if (isClosing(gap.windowMs()) && book.isRescued(gap)) {
+      book.relyOnRescuers(lender, gap.windowMs());
+    }
+    if (gap.isTail() && !book.standsInFor(lender, gap) && book.settleTail(gap)) {
       book.note(lent, nowMs);
     } else if (!isOwed || (lent.isContested() && book.isRescued(gap))) {
       book.note(lent, nowMs);
@@ -233,15 +246,18 @@ public final class HelpPlanner {
       return false;
     }
     long windowMs = given.task().windowMs();
-    boolean isClosing = windowMs == times.window(nowMs) && nowMs >= times.rescueFromMs(windowMs);
     for (Claim owner : roster.owners(given.task().gap().partition())) {
       if (owner.at().owesFrom(windowMs) != Gap.END) {
-        return !isClosing;
+        return !isClosing(windowMs);
       } else if (owner.node().equals(given.standsInFor)) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean isClosing(long windowMs) {
+    return windowMs == times.window(nowMs) && nowMs >= times.rescueFromMs(windowMs);
   }
 
   /** Hands out the rest of a window in each partition that has no owner. */
@@ -334,10 +350,10 @@ public final class HelpPlanner {
       return;
     }
     Map<String, HelperChooser.Helper> idle = helpers();
-    Map<HelpTask, String> owed = new LinkedHashMap<>();
+    Map<HelpTask, Debtor> owed = new LinkedHashMap<>();
     for (Given given : book.open().filter(each -> each.task().windowMs() == windowMs).toList()) {
       idle.remove(given.node);
-      owed.put(contested(given.progress.left()), given.standsInFor);
+      owed.put(contested(given.progress.left()), new Debtor(given.node, given.standsInFor));
     }
     for (ReaderStatus status : roster.alive()) {
       ReaderLoad workload = status.work().workload();
@@ -351,7 +367,7 @@ public final class HelpPlanner {
                       && !roster.onlyWaitsForKafka(status, partition)
                       && !book.isBeingRead(tail)
                       && !book.hasDeliveredTail(tail)) {
-                    owed.put(contested(tail), status.node());
+                    owed.put(contested(tail), new Debtor(status.node(), status.node()));
                   }
                 }
               });
@@ -359,12 +375,34 @@ public final class HelpPlanner {
     owed.keySet().removeIf(task -> book.isHedged(task.gap()));
     chooser = new HelperChooser<>(idle, times, nowMs);
     if (fits(owed.keySet(), windowMs)) {
+      Map<String, HelperChooser<String>> teams = teams(idle, owed.values());
       owed.forEach(
-          (task, owner) -> {
+          (task, debtor) -> {
+            chooser = teams.getOrDefault(debtor.reader(), chooser);
             book.hedged(task.gap(), nowMs);
-            handOut(task, Gap.END).forEach(given -> given.standsInFor = owner);
+            handOut(task, Gap.END).forEach(given -> given.standsInFor = debtor.owner());
           });
     }
+  }
+
+  /**
+   * Gives each slow reader rivals of its own; empty if there are too few. A partial that replaced
+   * two readers could be chosen over one that shards have added already, and they would then add
+   * the whole window again.
+   */
+  private Map<String, HelperChooser<String>> teams(
+      Map<String, HelperChooser.Helper> idle, Collection<Debtor> debtors) {
+    List<String> slow = debtors.stream().map(Debtor::reader).distinct().toList();
+    List<String> able = idle.keySet().stream().filter(node -> idle.get(node).cpus() > 0).toList();
+    Map<String, HelperChooser<String>> teams = new HashMap<>();
+    for (int n = 0; n < slow.size() && able.size() >= FEWEST_IN_A_TEAM * slow.size(); n++) {
+      Map<String, HelperChooser.Helper> team = new LinkedHashMap<>();
+      for (int place = n; place < able.size(); place += slow.size()) {
+        team.put(able.get(place), idle.get(able.get(place)));
+      }
+      teams.put(slow.get(n), new HelperChooser<>(team, times, nowMs));
+    }
+    return teams;
   }
 
   private boolean fits(Collection<HelpTask> tasks, long windowMs) {

@@ -29,8 +29,14 @@ final class TaskBook {
     /** Whether it would only replace a sample. */
     boolean isOptional;
 
+    /**
+     * The task as it was given. A rescue keeps its rivals after an owner has lent the same tail.
+     */
+    private final HelpTask asGiven;
+
     private Given(String node, HelpTask task) {
       this.node = node;
+      asGiven = task;
       progress = HelpTask.Progress.none(task);
     }
 
@@ -56,7 +62,7 @@ final class TaskBook {
     boolean isHedged;
 
     boolean hasRescueSince(long timeMs) {
-      return open.stream().anyMatch(given -> given.task().isRescue())
+      return open.stream().anyMatch(given -> given.asGiven.isRescue())
           || deliveries.stream().anyMatch(each -> each.task().isRescue() && each.atMs() >= timeMs);
     }
   }
@@ -111,7 +117,7 @@ final class TaskBook {
     given.isConfirmed = true;
     if (progress.reached() > given.progress.reached()) {
       page.deliveries.add(
-          new Delivery(given.task(), given.progress.reached(), progress.reached(), nowMs));
+          new Delivery(given.asGiven, given.progress.reached(), progress.reached(), nowMs));
       given.progress = new HelpTask.Progress(given.task(), progress.left());
     }
     if (progress.isFinished()) {
@@ -129,6 +135,18 @@ final class TaskBook {
     helping.forEach(
         g -> g.progress = new HelpTask.Progress(g.task().uncontested(), g.progress.left()));
     return !helping.isEmpty() || hasDeliveredTail(gap);
+  }
+
+  /** Whether a helper has the rest of a gap's window for a node that may yet finish it itself. */
+  boolean standsInFor(String owner, Gap gap) {
+    return read(gap).open.stream().anyMatch(given -> given.standsInFor.equals(owner));
+  }
+
+  /** Notes that an owner will not finish a window, so that none of its rescues is called off. */
+  void relyOnRescuers(String owner, long windowMs) {
+    open()
+        .filter(given -> given.standsInFor.equals(owner) && given.task().windowMs() == windowMs)
+        .forEach(given -> given.standsInFor = "");
   }
 
   /** Whether a second reader was asked for some of a gap's partition, as a slow one's rival. */

@@ -26,7 +26,7 @@ class HelpPlannerTest {
   private static final Checkpoint READING = new Checkpoint(window(0), 70, false, window(0));
   private static final Checkpoint FINISHED = new Checkpoint(window(1), 90, true, window(1));
 
-  private final HelpPlanner planner = new HelpPlanner(new HelpSchedule(Toy.COMPILED.job()), false);
+  private HelpPlanner planner = new HelpPlanner(new HelpSchedule(Toy.COMPILED.job()), false);
   private final List<HelpOrders> plans = new ArrayList<>();
 
   @Test
@@ -297,6 +297,62 @@ class HelpPlannerTest {
 
     rounds(700, 800, slow, idle("a", 1), idle("b", 2));
     assertThat(last().orders()).isNotEmpty();
+  }
+
+  @Test
+  void rivalsOfTwoSlowReadersShareNoPartial() {
+    List<ReaderStatus> all = new ArrayList<>(List.of(slow("x", 0, 1, 2, 3), slow("y", 4, 5, 6, 7)));
+    IntStream.range(8, 14).forEach(partition -> all.add(idle("idle-" + partition, partition)));
+    rounds(-400, 700, all.toArray(ReaderStatus[]::new));
+
+    assertThat(last().orders()).hasSize(8);
+    assertThat(all)
+        .allSatisfy(
+            node ->
+                assertThat(tasksOf(node.node()).keySet().stream().map(p -> p / 4).distinct())
+                    .hasSizeLessThan(2));
+  }
+
+  @Test
+  void rescuesGoOnIfAnOwnerWakesInTheCloseAndLendsWhatOneOfThemHas() {
+    for (Gap lent : List.of(hole(75, 80), hole(75, Gap.END))) {
+      planner = new HelpPlanner(new HelpSchedule(Toy.COMPILED.job()), false);
+      rounds(-3000, -2900, node("frozen", READING, 0, 1));
+      rounds(-400, 200, node("a", READING, 2));
+
+      var loan = List.of(new HelpTask(lent, 0, false, 5));
+      var work = new ReaderStatus.Work(ReaderLoad.NONE, true, loan, List.of());
+      var woken =
+          new ReaderStatus("frozen", 1, Map.of(0, FINISHED, 1, FINISHED), work, SaveDelay.NONE);
+      rounds(200, 400, woken, node("a", FINISHED, 2));
+
+      assertThat(last().tasksOf("a"))
+          .extracting(task -> task.gap().from())
+          .containsExactly(70L, 70L);
+    }
+  }
+
+  @Test
+  void beforeTheCloseItsLoanTakesTheirPlace() {
+    rounds(-3000, -2900, busy("frozen", 0, List.of()));
+    rounds(-2900, -500, idle("a", 1));
+    assertThat(tasksOf("a")).containsOnlyKeys(0);
+
+    var loan = List.of(new HelpTask(hole(75, Gap.END), 0, false, 5));
+    var work = new ReaderStatus.Work(ReaderLoad.NONE, true, loan, List.of());
+    rounds(
+        -500,
+        -400,
+        new ReaderStatus("frozen", 0, Map.of(0, FINISHED), work, SaveDelay.NONE),
+        idle("a", 1));
+
+    assertThat(last().tasksOf("a")).isEqualTo(loan);
+  }
+
+  private static ReaderStatus slow(String name, int... partitions) {
+    var work = new ReaderStatus.Work(new ReaderLoad(1, 10, 4, 0, 0), true, List.of(), List.of());
+    return new ReaderStatus(
+        name, 1, node(name, READING, partitions).checkpoints(), work, SaveDelay.NONE);
   }
 
   private static ReaderStatus idle(String name, int partition) {
