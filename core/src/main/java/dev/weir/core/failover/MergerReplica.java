@@ -90,6 +90,9 @@ public final class MergerReplica {
     /** It has no memory for a partial of a window, whose input will be missing. */
     default void lacksMemory(long windowMs) {}
 
+    /** A long window's sums were begun again at its close, after so many partials were added. */
+    default void addedAgain(int partials) {}
+
     void corruptPartial(long offset);
   }
 
@@ -413,6 +416,10 @@ public final class MergerReplica {
 
   private void settle(PublicationLedger ledger) {
     merger.settle(ledger, log.nowMs());
+    int inVain = merger.takeAddedInVain();
+    if (inVain > 0 && merger.hasLongWindows()) {
+      observer.addedAgain(inVain);
+    }
     boolean mayLeaveOut = merger.hasLongWindows() && !setup.settings().waitsForAll();
     boolean wasOverloaded = overload.isOverloaded();
     overload.published(mayLeaveOut && !overload.wasIdle(log.waitedMs(), log.nowMs()) ? lagMs() : 0);

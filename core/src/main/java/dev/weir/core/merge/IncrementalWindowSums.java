@@ -22,6 +22,7 @@ final class IncrementalWindowSums {
   private long windowMs;
   private int offered;
   private int lastTailStrata;
+  private int partialsAddedInVain;
   private DisjointPartials added;
 
   /** Null if it holds no window. */
@@ -105,6 +106,13 @@ final class IncrementalWindowSums {
     return Math.max(lastTailStrata, sums == null ? 0 : sums.table().tailStrata());
   }
 
+  /** How many partials {@link #take} has had to add again, or to leave out, since the last call. */
+  int takeAddedInVain() {
+    int count = partialsAddedInVain;
+    partialsAddedInVain = 0;
+    return count;
+  }
+
   /** Whether {@link #take} would carry on from what has been added. */
   boolean carriesOn(long ofWindowMs, List<Partial> chosen) {
     return holds(ofWindowMs)
@@ -136,6 +144,7 @@ final class IncrementalWindowSums {
   Supplier<WindowSums> takeLater(long ofWindowMs, List<Partial> chosen) {
     boolean carriesOn = carriesOn(ofWindowMs, chosen);
     if (!carriesOn) {
+      partialsAddedInVain += holds(ofWindowMs) ? sums.partials().size() : 0;
       forget(ofWindowMs);
     }
     WindowSums all = carriesOn ? sums : emptySums();

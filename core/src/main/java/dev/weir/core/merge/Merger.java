@@ -368,6 +368,11 @@ public final class Merger {
     return running.tailStrata();
   }
 
+  /** How many partials drafts have thrown away the sums of, since the last call. */
+  public int takeAddedInVain() {
+    return running.takeAddedInVain();
+  }
+
   /** Whether its windows have so many groups that a close is short of CPU. */
   public boolean hasLongWindows() {
     return running.tailStrata() > LONG_TAIL_STRATA;

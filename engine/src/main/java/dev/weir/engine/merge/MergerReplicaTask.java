@@ -178,6 +178,14 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   }
 
   @Override
+  public void addedAgain(int partials) {
+    LOG.info(
+        "Shard {} added its window up again, since one of {} partials gave way to a helper's",
+        shard,
+        partials);
+  }
+
+  @Override
   public void corruptPartial(long offset) {
     metrics.corruptPartials().increment();
     LOG.warn("The partial at offset {} of shard {} is corrupt, and is ignored", offset, shard);
