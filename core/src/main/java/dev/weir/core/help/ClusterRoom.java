@@ -30,6 +30,7 @@ final class ClusterRoom {
   private boolean hasRoom;
   private long brokerSlowMs;
   private long starvedMs;
+  private long skippedWindowMs;
 
   ClusterRoom(HelpSchedule times) {
     this.times = times;
@@ -51,7 +52,13 @@ final class ClusterRoom {
             && all.arrivingPerMs() <= usable
             && left <= usable * (double) (times.dueMs(window) - nowMs);
     hasRoom = hasTime && (workloads.size() > 1 || all.cpus() > 1);
+    skippedWindowMs = hasRoom ? 0 : all.skippedWindowMs();
     return hasRoom;
+  }
+
+  /** The last window in which a reader skipped, or 0 while others have room to read that again. */
+  long skippedWindowMs() {
+    return skippedWindowMs;
   }
 
   /** Whether a rescue may begin before the close. A lone thread cannot lend, but may have time. */

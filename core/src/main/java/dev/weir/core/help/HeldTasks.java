@@ -135,6 +135,11 @@ public final class HeldTasks {
     return clusterHasRoom;
   }
 
+  /** See {@link HelpOrders#skippedWindowMs}. */
+  public long skippedWindowMs() {
+    return orders.skippedWindowMs();
+  }
+
   /** The partitions in which some helper has the rest of a window. */
   public Set<Integer> rescued() {
     return orders.orders().stream()

@@ -14,10 +14,11 @@ import java.util.Optional;
  *
  * @param madeMs the log's time of the report that led to them
  * @param hasRoom whether all readers together can read everything, so that one may lend
+ * @param skippedWindowMs the last window that will be extrapolated whatever readers do, or 0
  */
-public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
+public record HelpOrders(long madeMs, boolean hasRoom, long skippedWindowMs, List<Order> orders) {
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 6;
 
   public static final HelpOrders NONE = new HelpOrders(0, false, List.of());
 
@@ -38,6 +39,11 @@ public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
     static Order read(WireReader in) {
       return new Order(requireNonNull(in.text()), HelpTask.read(in));
     }
+  }
+
+  /** For readers that have never skipped. */
+  public HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
+    this(madeMs, hasRoom, 0, orders);
   }
 
   /** Two planners write each, and one may be behind the other. */
@@ -68,7 +74,7 @@ public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
 
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(madeMs).flag(hasRoom);
-    return out.list(orders, Order::write).seal();
+    return out.number(skippedWindowMs).list(orders, Order::write).seal();
   }
 
   /** Empty if they are corrupt, or of another version. */
@@ -77,7 +83,7 @@ public record HelpOrders(long madeMs, boolean hasRoom, List<Order> orders) {
         bytes,
         in ->
             in.number() == VERSION
-                ? new HelpOrders(in.number(), in.flag(), in.list(Order::read))
+                ? new HelpOrders(in.number(), in.flag(), in.number(), in.list(Order::read))
                 : null);
   }
 }

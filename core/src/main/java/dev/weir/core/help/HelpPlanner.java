@@ -189,12 +189,13 @@ public final class HelpPlanner {
   }
 
   private Optional<HelpOrders> ordersIfNew(boolean hasRoom) {
-    var next = new HelpOrders(last.madeMs(), hasRoom, book.orders());
+    long skippedMs = room.skippedWindowMs();
+    var next = new HelpOrders(last.madeMs(), hasRoom, skippedMs, book.orders());
     if (next.equals(last) && !(hasRoom && Math.abs(nowMs - last.madeMs()) >= REPEAT_MS)) {
       return Optional.empty();
     }
     boolean isTied = nowMs <= last.madeMs() && nowMs > last.madeMs() - MOST_TIED_MS;
-    last = new HelpOrders(isTied ? last.madeMs() + 1 : nowMs, hasRoom, next.orders());
+    last = new HelpOrders(isTied ? last.madeMs() + 1 : nowMs, hasRoom, skippedMs, next.orders());
     return Optional.of(last);
   }
 

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * changes to the last, and whole only every few seconds, for a node that has started or missed one.
  */
 public final class OrderChanges {
-  private static final int VERSION = 500;
+  private static final int VERSION = 501;
 
   /** Orders with no more tasks than this are always sent whole. */
   private static final int FEW_TASKS = 16;
@@ -36,14 +36,14 @@ public final class OrderChanges {
       return new Base(orders, Arrays.hashCode(orders.toBytes()));
     }
 
-    Base changed(long madeMs, boolean hasRoom, List<Integer> removed, List<Order> added) {
+    Base changed(long madeMs, boolean hasRoom, long skippedWindowMs, List<Integer> removed, List<Order> added) {
       Set<Integer> gone = new HashSet<>(removed);
       List<Order> all = new ArrayList<>();
       IntStream.range(0, orders.orders().size())
           .filter(index -> !gone.contains(index))
           .forEach(index -> all.add(orders.orders().get(index)));
       all.addAll(added);
-      return of(new HelpOrders(madeMs, hasRoom, all));
+      return of(new HelpOrders(madeMs, hasRoom, skippedWindowMs, all));
     }
   }
 
@@ -68,9 +68,9 @@ public final class OrderChanges {
       List<Order> added = next.orders().stream().filter(order -> !known.contains(order)).toList();
       WireWriter out =
           new WireWriter().number(VERSION).number(last.orders.madeMs()).word(last.hash);
-      out.number(next.madeMs()).flag(next.hasRoom());
+      out.number(next.madeMs()).flag(next.hasRoom()).number(next.skippedWindowMs());
       out.list(removed, (index, to) -> to.number(index)).list(added, Order::write);
-      last = last.changed(next.madeMs(), next.hasRoom(), removed, added);
+      last = last.changed(next.madeMs(), next.hasRoom(), next.skippedWindowMs(), removed, added);
       hasSentChanges = true;
       return out.seal();
     }
@@ -125,7 +125,7 @@ public final class OrderChanges {
           .map(
               base ->
                   base.changed(
-                      in.number(), in.flag(), in.list(WireReader::integer), in.list(Order::read)))
+                      in.number(), in.flag(), in.number(), in.list(WireReader::integer), in.list(Order::read)))
           .orElse(null);
     }
   }

@@ -29,7 +29,7 @@ public record ReaderStatus(
     String zone,
     SaveDelay saves) {
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /**
    * The node's part in sharing work.

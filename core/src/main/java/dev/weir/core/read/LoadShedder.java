@@ -94,6 +94,9 @@ final class LoadShedder {
   /** The partitions in which some helper has the rest of a window. */
   Set<Integer> rescued = Set.of();
 
+  /** The last window in which some reader has skipped what nobody has room to read again. */
+  long extrapolatedWindowMs;
+
   private boolean decodesAll = true;
   private boolean clusterHasRoom;
   private long roomSinceMs;
@@ -197,6 +200,11 @@ final class LoadShedder {
   /** Whether it has skipped offsets in the last few rounds. */
   boolean isSkipping(long nowMs) {
     return hasSkippedSince(nowMs - 5 * schedule.roundMs());
+  }
+
+  /** The last window in which it skipped, or 0. */
+  long skippedWindowMs() {
+    return Math.max(0, skippedWindowMs);
   }
 
   boolean hasSkippedSince(long timeMs) {
@@ -454,7 +462,7 @@ final class LoadShedder {
     } else if (cursor.windowMs() == skippedWindowMs) {
       return keep < WORTH_SKIPPING / ThroughputEstimator.COST_IN_A_RANGE;
     }
-    double leftMs = Math.max(leftMs(cursor, false, nowMs), lastMomentMs(cursor, nowMs));
+    double leftMs = Math.max(leftMs(cursor, mustBeEarly(cursor), nowMs), lastMomentMs(cursor, nowMs));
     double whole = throughput.speedIfExact() * readableShare(cursor, leftMs, nowMs);
     boolean mayReadAll =
         isSkipping(cursor, nowMs)
@@ -465,12 +473,28 @@ final class LoadShedder {
 
   /** Whether a cursor may not make its window's first skip, whatever its last turns foretell. */
   private boolean readsOn(PartitionCursor cursor, long nowMs) {
-    boolean mergersWait = mergersGraceMs >= schedule.deadlineMs();
     long doneByMs = schedule.sendByMs(cursor.windowMs()) + graceMs() - (long) shortestRoundMs();
     return throughput.isLongTailed()
         && !isPaced
         && cursor.windowMs() != skippedWindowMs
-        && !firstSkip.savesTime(cursor, sharing, doneByMs, mergersWait, hasRoomFor(cursor), nowMs);
+        && !mustBeEarly(cursor)
+        && !firstSkip.savesTime(cursor, sharing, doneByMs, isCloseSlow(), hasRoomFor(cursor), nowMs);
+  }
+
+  /** Mergers then wait for as long as a window takes, since one that is cut off is late as well. */
+  private boolean isCloseSlow() {
+    return mergersGraceMs >= schedule.deadlineMs();
+  }
+
+  /**
+   * Whether reading on could only make a cursor's window late. Once one reader has skipped, no row
+   * will be exact, and a slow close is slower still. See journal/decisions/skipping-together.md.
+   */
+  private boolean mustBeEarly(PartitionCursor cursor) {
+    return cursor.windowMs() == extrapolatedWindowMs
+        && cursor.isOwn()
+        && throughput.isLongTailed()
+        && isCloseSlow();
   }
 
   /** The keep probability below which a cursor of few groups skips. */
@@ -546,7 +570,8 @@ final class LoadShedder {
 
   /** The time until the last moment at which a cursor can end its window and still be counted. */
   private double lastMomentMs(PartitionCursor cursor, long nowMs) {
-    return (double) (sendByMs(cursor, nowMs) - nowMs) - shortestRoundMs();
+    long byMs = mustBeEarly(cursor) ? cursor.windowEndMs() + schedule.deadlineMs() / 4 : sendByMs(cursor, nowMs);
+    return (double) (byMs - nowMs) - shortestRoundMs();
   }
 
   /** Until its window ends, an owner may still skip and be early, so it counts on no grace. */

@@ -90,8 +90,15 @@ public final class Reader {
    *
    * @param rescued the partitions whose windows any reader is finishing for their owners
    * @param clusterHasRoom whether it may lend
+   * @param skippedWindowMs the last window that will be extrapolated whatever it does, or 0
    */
-  public record Help(List<HelpTask> tasks, Set<Integer> rescued, boolean clusterHasRoom) {}
+  public record Help(List<HelpTask> tasks, Set<Integer> rescued, boolean clusterHasRoom, long skippedWindowMs) {
+
+    /** Among readers that have never skipped. */
+    public Help(List<HelpTask> tasks, Set<Integer> rescued, boolean clusterHasRoom) {
+      this(tasks, rescued, clusterHasRoom, 0);
+    }
+  }
 
   public static final long TICK_MS = 50;
 
@@ -269,6 +276,7 @@ public final class Reader {
   /** Takes on tasks, and drops those that are not among them. Those that it has carry on. */
   public void help(Help help, long nowMs) {
     live.shedder().rescued = help.rescued();
+    live.shedder().extrapolatedWindowMs = help.skippedWindowMs();
     live.shedder().clusterHasRoom(help.clusterHasRoom() && !setup.keepsOrder(), nowMs);
     tasks.follow(
         help.tasks().stream()
@@ -298,7 +306,7 @@ public final class Reader {
         throughput.hasMeasured() ? live.shedder().bestSpeed(tickedMs) : 0,
         live.eventsPerSecond() / 1e3,
         (double) backlog(live.cursors()),
-        lender.isAnyStarved() ? 1 : 0);
+        lender.isAnyStarved() ? 1 : 0, live.shedder().skippedWindowMs());
   }
 
   private static long backlog(List<PartitionCursor> cursors) {

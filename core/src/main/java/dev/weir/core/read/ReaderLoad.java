@@ -13,14 +13,20 @@ import java.util.stream.Stream;
  * @param eventsPerMs its speed if it decodes only a sample; 0 if it has never read anything
  * @param backlog the events that wait for it, in its own partitions and in others'
  * @param starved how many reader threads have CPU to spare and still lag, for want of input
+ * @param skippedWindowMs the last window in which any of them skipped, or 0
  */
 public record ReaderLoad(
-    double cpus, double eventsPerMs, double arrivingPerMs, double backlog, int starved) {
+    double cpus, double eventsPerMs, double arrivingPerMs, double backlog, int starved, long skippedWindowMs) {
 
   public static final ReaderLoad NONE = idle(0);
 
   /** Below this load, a reader's fixed costs make it seem slower than it is. */
   private static final double TELLING_LOAD = 0.3;
+
+  /** Of a reader that has never skipped. */
+  public ReaderLoad(double cpus, double eventsPerMs, double arrivingPerMs, double backlog, int starved) {
+    this(cpus, eventsPerMs, arrivingPerMs, backlog, starved, 0);
+  }
 
   /** Of a reader that has never read anything. */
   public static ReaderLoad idle(double cpus) {
@@ -47,7 +53,7 @@ public record ReaderLoad(
     return isBusy()
         ? this
         : new ReaderLoad(
-            cpus, Math.max(eventsPerMs, usualSpeed * cpus), arrivingPerMs, backlog, starved);
+            cpus, Math.max(eventsPerMs, usualSpeed * cpus), arrivingPerMs, backlog, starved, skippedWindowMs);
   }
 
   public static ReaderLoad total(Collection<ReaderLoad> all) {
@@ -61,22 +67,23 @@ public record ReaderLoad(
         eventsPerMs + other.eventsPerMs,
         arrivingPerMs + other.arrivingPerMs,
         backlog + other.backlog,
-        starved + other.starved);
+        starved + other.starved, Math.max(skippedWindowMs, other.skippedWindowMs));
   }
 
   public ReaderLoad fasterBy(double factor) {
-    return new ReaderLoad(cpus, factor * eventsPerMs, arrivingPerMs, backlog, starved);
+    return new ReaderLoad(cpus, factor * eventsPerMs, arrivingPerMs, backlog, starved, skippedWindowMs);
   }
 
   public ReaderLoad plusBacklog(double events) {
-    return new ReaderLoad(cpus, eventsPerMs, arrivingPerMs, backlog + events, starved);
+    return new ReaderLoad(cpus, eventsPerMs, arrivingPerMs, backlog + events, starved, skippedWindowMs);
   }
 
   public void write(WireWriter out) {
     out.real(cpus).real(eventsPerMs).real(arrivingPerMs).real(backlog).number(starved);
+    out.number(skippedWindowMs);
   }
 
   public static ReaderLoad read(WireReader in) {
-    return new ReaderLoad(in.real(), in.real(), in.real(), in.real(), in.integer());
+    return new ReaderLoad(in.real(), in.real(), in.real(), in.real(), in.integer(), in.number());
   }
 }

@@ -165,6 +165,22 @@ class LongTailReadingTest {
     assertThat(cluster.witness().intake(3).delayMs()).isLessThan(2000);
   }
 
+  /** Alone, the faster one would read all, and be done a second after the window's end. */
+  @Test
+  void onceOneReaderHasSkippedAnotherDoesNotMakeASlowCloseLateByReadingOn() {
+    SimulatedCluster cluster =
+        cluster(2, 1, 2 * WINDOW_MS, new CpuCosts(35, 500, 100, 200, 2, 40_000));
+    cluster.nodes().get(0).cpuShare = 0.6;
+    cluster.runUntil(4 * WINDOW_MS + 3000);
+
+    for (int window = 2; window <= 3; window++) {
+      SimulationAuditor.Intake intake = cluster.witness().intake(window);
+      assertThat(intake.shareSkipped()).isPositive();
+      assertThat(intake.missesInput()).isFalse();
+      assertThat(intake.delayMs()).isLessThan(1900);
+    }
+  }
+
   /** Its total's variance follows the mean odds, which no spread of the same skips could lower. */
   @Test
   void aReaderThatMustSkipMostOfAWindowDoesSoEvenly() {
