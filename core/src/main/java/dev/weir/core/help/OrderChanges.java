@@ -36,7 +36,12 @@ public final class OrderChanges {
       return new Base(orders, Arrays.hashCode(orders.toBytes()));
     }
 
-    Base changed(long madeMs, boolean hasRoom, long skippedWindowMs, List<Integer> removed, List<Order> added) {
+    Base changed(
+        long madeMs,
+        boolean hasRoom,
+        long skippedWindowMs,
+        List<Integer> removed,
+        List<Order> added) {
       Set<Integer> gone = new HashSet<>(removed);
       List<Order> all = new ArrayList<>();
       IntStream.range(0, orders.orders().size())
@@ -125,7 +130,11 @@ public final class OrderChanges {
           .map(
               base ->
                   base.changed(
-                      in.number(), in.flag(), in.number(), in.list(WireReader::integer), in.list(Order::read)))
+                      in.number(),
+                      in.flag(),
+                      in.number(),
+                      in.list(WireReader::integer),
+                      in.list(Order::read)))
           .orElse(null);
     }
   }

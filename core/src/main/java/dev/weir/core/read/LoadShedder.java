@@ -462,7 +462,8 @@ final class LoadShedder {
     } else if (cursor.windowMs() == skippedWindowMs) {
       return keep < WORTH_SKIPPING / ThroughputEstimator.COST_IN_A_RANGE;
     }
-    double leftMs = Math.max(leftMs(cursor, mustBeEarly(cursor), nowMs), lastMomentMs(cursor, nowMs));
+    double leftMs =
+        Math.max(leftMs(cursor, mustBeEarly(cursor), nowMs), lastMomentMs(cursor, nowMs));
     double whole = throughput.speedIfExact() * readableShare(cursor, leftMs, nowMs);
     boolean mayReadAll =
         isSkipping(cursor, nowMs)
@@ -478,7 +479,8 @@ final class LoadShedder {
         && !isPaced
         && cursor.windowMs() != skippedWindowMs
         && !mustBeEarly(cursor)
-        && !firstSkip.savesTime(cursor, sharing, doneByMs, isCloseSlow(), hasRoomFor(cursor), nowMs);
+        && !firstSkip.savesTime(
+            cursor, sharing, doneByMs, isCloseSlow(), hasRoomFor(cursor), nowMs);
   }
 
   /** Mergers then wait for as long as a window takes, since one that is cut off is late as well. */
@@ -570,7 +572,10 @@ final class LoadShedder {
 
   /** The time until the last moment at which a cursor can end its window and still be counted. */
   private double lastMomentMs(PartitionCursor cursor, long nowMs) {
-    long byMs = mustBeEarly(cursor) ? cursor.windowEndMs() + schedule.deadlineMs() / 4 : sendByMs(cursor, nowMs);
+    long byMs =
+        mustBeEarly(cursor)
+            ? cursor.windowEndMs() + schedule.deadlineMs() / 4
+            : sendByMs(cursor, nowMs);
     return (double) (byMs - nowMs) - shortestRoundMs();
   }
 

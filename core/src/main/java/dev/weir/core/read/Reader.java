@@ -92,7 +92,8 @@ public final class Reader {
    * @param clusterHasRoom whether it may lend
    * @param skippedWindowMs the last window that will be extrapolated whatever it does, or 0
    */
-  public record Help(List<HelpTask> tasks, Set<Integer> rescued, boolean clusterHasRoom, long skippedWindowMs) {
+  public record Help(
+      List<HelpTask> tasks, Set<Integer> rescued, boolean clusterHasRoom, long skippedWindowMs) {
 
     /** Among readers that have never skipped. */
     public Help(List<HelpTask> tasks, Set<Integer> rescued, boolean clusterHasRoom) {
@@ -306,7 +307,8 @@ public final class Reader {
         throughput.hasMeasured() ? live.shedder().bestSpeed(tickedMs) : 0,
         live.eventsPerSecond() / 1e3,
         (double) backlog(live.cursors()),
-        lender.isAnyStarved() ? 1 : 0, live.shedder().skippedWindowMs());
+        lender.isAnyStarved() ? 1 : 0,
+        live.shedder().skippedWindowMs());
   }
 
   private static long backlog(List<PartitionCursor> cursors) {

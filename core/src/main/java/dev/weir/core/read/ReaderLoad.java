@@ -16,7 +16,12 @@ import java.util.stream.Stream;
  * @param skippedWindowMs the last window in which any of them skipped, or 0
  */
 public record ReaderLoad(
-    double cpus, double eventsPerMs, double arrivingPerMs, double backlog, int starved, long skippedWindowMs) {
+    double cpus,
+    double eventsPerMs,
+    double arrivingPerMs,
+    double backlog,
+    int starved,
+    long skippedWindowMs) {
 
   public static final ReaderLoad NONE = idle(0);
 
@@ -24,7 +29,8 @@ public record ReaderLoad(
   private static final double TELLING_LOAD = 0.3;
 
   /** Of a reader that has never skipped. */
-  public ReaderLoad(double cpus, double eventsPerMs, double arrivingPerMs, double backlog, int starved) {
+  public ReaderLoad(
+      double cpus, double eventsPerMs, double arrivingPerMs, double backlog, int starved) {
     this(cpus, eventsPerMs, arrivingPerMs, backlog, starved, 0);
   }
 
@@ -53,7 +59,12 @@ public record ReaderLoad(
     return isBusy()
         ? this
         : new ReaderLoad(
-            cpus, Math.max(eventsPerMs, usualSpeed * cpus), arrivingPerMs, backlog, starved, skippedWindowMs);
+            cpus,
+            Math.max(eventsPerMs, usualSpeed * cpus),
+            arrivingPerMs,
+            backlog,
+            starved,
+            skippedWindowMs);
   }
 
   public static ReaderLoad total(Collection<ReaderLoad> all) {
@@ -67,15 +78,18 @@ public record ReaderLoad(
         eventsPerMs + other.eventsPerMs,
         arrivingPerMs + other.arrivingPerMs,
         backlog + other.backlog,
-        starved + other.starved, Math.max(skippedWindowMs, other.skippedWindowMs));
+        starved + other.starved,
+        Math.max(skippedWindowMs, other.skippedWindowMs));
   }
 
   public ReaderLoad fasterBy(double factor) {
-    return new ReaderLoad(cpus, factor * eventsPerMs, arrivingPerMs, backlog, starved, skippedWindowMs);
+    return new ReaderLoad(
+        cpus, factor * eventsPerMs, arrivingPerMs, backlog, starved, skippedWindowMs);
   }
 
   public ReaderLoad plusBacklog(double events) {
-    return new ReaderLoad(cpus, eventsPerMs, arrivingPerMs, backlog + events, starved, skippedWindowMs);
+    return new ReaderLoad(
+        cpus, eventsPerMs, arrivingPerMs, backlog + events, starved, skippedWindowMs);
   }
 
   public void write(WireWriter out) {

@@ -256,7 +256,11 @@ public final class ReaderThreads implements AutoCloseable {
     }
     Set<Integer> byAnyone = held.rescued();
     for (int i = 0; i < readerThreads.size(); i++) {
-      readerThreads.get(i).help(new Reader.Help(help.tasksOf(i), byAnyone, held.clusterHasRoom(), held.skippedWindowMs()));
+      readerThreads
+          .get(i)
+          .help(
+              new Reader.Help(
+                  help.tasksOf(i), byAnyone, held.clusterHasRoom(), held.skippedWindowMs()));
     }
   }
 

@@ -106,7 +106,10 @@ final class SimulatedHelper {
 
   private void tellReader(long nowMs) {
     node.readerThread()
-        .help(new Reader.Help(held.tasks(), held.rescued(), held.clusterHasRoom(), held.skippedWindowMs()), nowMs);
+        .help(
+            new Reader.Help(
+                held.tasks(), held.rescued(), held.clusterHasRoom(), held.skippedWindowMs()),
+            nowMs);
   }
 
   private void plan(Set<Integer> shards, long nowMs) {
