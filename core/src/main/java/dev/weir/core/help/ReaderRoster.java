@@ -2,13 +2,16 @@ package dev.weir.core.help;
 
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What a planner knows of the readers: which are alive, and which offsets each means to read.
@@ -45,7 +48,10 @@ final class ReaderRoster {
   record Claim(String node, Checkpoint at, long movedMs) {}
 
   private final HelpSchedule times;
-  private final Map<String, Heard> nodes = new TreeMap<>();
+  private final Map<String, Heard> nodes = new HashMap<>();
+
+  /** Their names, in an order that is the same for every planner. */
+  private final SortedSet<String> names = new TreeSet<>();
 
   /** By partition, and then by node. */
   private final Map<Integer, Map<String, Claim>> claims = new HashMap<>();
@@ -81,12 +87,15 @@ final class ReaderRoster {
       round++;
       roundEndMs = loggedMs - loggedMs % times.roundMs() + times.roundMs();
       if (nodes.values().removeIf(heard -> Math.abs(loggedMs - heard.atMs()) > FORGET_AFTER_MS)) {
+        names.retainAll(nodes.keySet());
         askedInRound.keySet().retainAll(nodes.keySet());
         lentMs.keySet().retainAll(nodes.keySet());
         claims.values().forEach(byNode -> byNode.keySet().retainAll(nodes.keySet()));
       }
     }
-    nodes.put(status.node(), new Heard(status, round, loggedMs));
+    if (nodes.put(status.node(), new Heard(status, round, loggedMs)) == null) {
+      names.add(status.node());
+    }
     askedInRound.remove(status.node());
     usualSaveMs = startsRound ? medianSaveMs() : usualSaveMs;
     // A successor lends a tail too, as a later attempt, and only because a rescuer has it.
@@ -155,7 +164,7 @@ final class ReaderRoster {
   }
 
   List<ReaderStatus> alive() {
-    return nodes.values().stream().map(Heard::status).filter(s -> isAlive(s.node())).toList();
+    return names.stream().filter(this::isAlive).map(name -> nodes.get(name).status()).toList();
   }
 
   /** Away from a close a calm node reports once a second, until it is given a task. */
@@ -196,10 +205,14 @@ final class ReaderRoster {
 
   /** The claims of the nodes that are alive and still list a partition. */
   List<Claim> owners(int partition) {
-    return claimsOf(partition).stream()
-        .filter(claim -> isAlive(claim.node()))
-        .filter(claim -> nodes.get(claim.node()).status().checkpoints().containsKey(partition))
-        .toList();
+    List<Claim> owners = new ArrayList<>(1);
+    for (Claim claim : claimsOf(partition)) {
+      if (nodes.get(claim.node()).status().checkpoints().containsKey(partition)
+          && isAlive(claim.node())) {
+        owners.add(claim);
+      }
+    }
+    return owners;
   }
 
   /** The claim that has got furthest in a partition, whether or not its node still reads that. */

@@ -7,7 +7,6 @@ import dev.weir.core.slice.Gap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,31 +42,6 @@ final class DisjointPartials {
     this.lossy = lossy;
   }
 
-  /** The partials that conflict with at least one other. */
-  static Set<Partial> contested(List<Partial> partials, Set<Integer> lossy) {
-    Map<Integer, PartitionSpans> seen = new HashMap<>();
-    Map<Integer, List<Partial>> owners = new HashMap<>();
-    Set<Partial> contested = new HashSet<>();
-    for (Partial partial : partials) {
-      for (OffsetSpan span : partial.spans()) {
-        PartitionSpans earlier =
-            seen.computeIfAbsent(span.partition(), p -> new PartitionSpans(!lossy.contains(p)));
-        List<Partial> theirs = owners.computeIfAbsent(span.partition(), p -> new ArrayList<>());
-        if (earlier.anyClashesWith(span)) {
-          contested.add(partial);
-          for (int i = 0; i < theirs.size(); i++) {
-            if (earlier.clash(earlier.all.get(i), span)) {
-              contested.add(theirs.get(i));
-            }
-          }
-        }
-        earlier.add(span);
-        theirs.add(partial);
-      }
-    }
-    return contested;
-  }
-
   /** Adds a partial if it fits, and says whether it did. */
   boolean add(Partial partial) {
     for (OffsetSpan span : partial.spans()) {
@@ -83,9 +57,26 @@ final class DisjointPartials {
           .add(span);
       offsets += span.length();
       hasDoubts |= span.doubt() != Doubt.NONE;
-      edges += (span.opens() ? 1 : 0) + (span.closes() ? 1 : 0);
+      edges += edgesOf(span);
     }
     return true;
+  }
+
+  /** Takes a partial out, if it has it. */
+  void remove(Partial partial) {
+    if (!partials.remove(partial)) {
+      return;
+    }
+    skipped -= partial.counts().unopened().events();
+    for (OffsetSpan span : partial.spans()) {
+      spans.put(span.partition(), of(span.partition()).without(span));
+      offsets -= span.length();
+      edges -= edgesOf(span);
+    }
+  }
+
+  private static int edgesOf(OffsetSpan span) {
+    return (span.opens() ? 1 : 0) + (span.closes() ? 1 : 0);
   }
 
   boolean has(Partial partial) {

@@ -4,8 +4,6 @@ import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,30 +12,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The partials of one window that a result will use: as many offsets as can be had with none
  * counted twice. A partial sums several partitions, so it is used whole or not at all.
  *
  * <p>Partials overlap after a takeover or a rescue, when the reader that was given up on turns out
- * to have reported more. Choosing among them is set packing, but the cases are easy: one reader's
- * partials never clash with each other, so it is enough to find a good order of the readers and to
- * take what fits. The choice looks only at offsets, never at sums, so it cannot bias an estimate.
+ * to have reported more. Each {@linkplain RivalGroups group of rivals} then has a {@link
+ * RivalChoice} of its own, so that one rescue among a thousand readers costs what it does among
+ * ten.
  */
 public final class PartialSelection {
 
-  /** Prefers more offsets, then more known window starts and ends, and then more events read. */
-  private static final Comparator<DisjointPartials> BY_MERIT =
-      Comparator.comparingLong(DisjointPartials::offsets)
-          .thenComparingLong(DisjointPartials::edges)
-          .thenComparingLong(DisjointPartials::offsetsRead);
-
-  /** Limits a search to some 10 ms, since it is made again whenever a partial has come. */
+  /** Limits a search to some 10 ms, since it is made again whenever a rival has come. */
   private static final long MOST_SPANS_TRIED = 200_000;
 
   private final List<Partial> candidates;
@@ -55,14 +44,19 @@ public final class PartialSelection {
   /** The offset at which each of those was last withdrawn. */
   private final Map<Integer, Long> cuts = new HashMap<>();
 
-  private final DisjointPartials chosen;
+  private final Predicate<Partial> isUsable;
+  private final RivalGroups rivals = new RivalGroups(disrupted);
+
+  /** Read it through {@link #chosen}. */
+  private final DisjointPartials disjoint = new DisjointPartials(disrupted);
 
   private PartialSelection(
       List<Partial> candidates,
       List<OffsetSpan> noted,
       Predicate<Partial> isUsable,
       List<Partial> lastChosen) {
-    this.candidates = candidates;
+    this.candidates = new ArrayList<>(candidates);
+    this.isUsable = isUsable;
     this.lastChosen = new HashSet<>(lastChosen);
     for (int place = 0; place < candidates.size(); place++) {
       noteLosses(candidates.get(place).spans(), place);
@@ -70,13 +64,11 @@ public final class PartialSelection {
     noteLosses(noted, candidates.size()); // Their place is unknown, and the last withdraws most.
     disrupted.addAll(lossy);
     disrupted.addAll(voidedAt.keySet());
-    chosen =
-        choose(
-            IntStream.range(0, candidates.size())
-                .filter(place -> !isWithdrawn(place))
-                .mapToObj(candidates::get)
-                .filter(isUsable)
-                .toList());
+    IntStream.range(0, candidates.size())
+        .filter(place -> !isWithdrawn(place))
+        .mapToObj(candidates::get)
+        .filter(isUsable)
+        .forEach(this::offer);
   }
 
   private void noteLosses(List<OffsetSpan> spans, int place) {
@@ -106,7 +98,7 @@ public final class PartialSelection {
       List<OffsetSpan> noted,
       Predicate<Partial> isUsable,
       List<Partial> lastChosen) {
-    return new PartialSelection(List.copyOf(candidates), noted, isUsable, lastChosen);
+    return new PartialSelection(candidates, noted, isUsable, lastChosen);
   }
 
   /** Whether a partial may have summed events that the log no longer holds. */
@@ -127,81 +119,44 @@ public final class PartialSelection {
     return false;
   }
 
-  private DisjointPartials choose(List<Partial> usable) {
-    DisjointPartials all = new DisjointPartials(disrupted);
-    if (usable.stream().allMatch(all::add)) {
-      return all;
+  private void offer(Partial partial) {
+    if (!rivals.add(partial)) {
+      disjoint.add(partial);
     }
-    Set<Partial> contested = DisjointPartials.contested(usable, disrupted);
-    Map<Long, List<Partial>> bySource = new TreeMap<>();
-    DisjointPartials disjoint = new DisjointPartials(disrupted);
-    for (Partial partial : usable) {
-      if (contested.contains(partial)) {
-        bySource.computeIfAbsent(partial.header().source(), s -> new ArrayList<>()).add(partial);
-      } else {
-        disjoint.add(partial);
-      }
-    }
-    bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(disjoint::add));
-    // Moving one reader at a time misses a choice that needs several to be swapped at once: when
-    // helpers have read again what a dead reader sent, or in full what several had sampled.
-    List<Partial> newestFirst = new ArrayList<>(usable);
-    Collections.reverse(newestFirst);
-    DisjointPartials again = pack(List.of(newestFirst));
-    return Stream.of(
-            again.offsets() > disjoint.offsets() ? again : disjoint,
-            packFirst(usable, each -> each.ranges().isEmpty()),
-            packFirst(usable, lastChosen::contains))
-        .reduce(BinaryOperator.maxBy(BY_MERIT))
-        .orElseThrow();
-  }
-
-  private DisjointPartials packFirst(List<Partial> usable, Predicate<Partial> goesFirst) {
-    return pack(
-        List.of(usable.stream().sorted(Comparator.comparing(goesFirst.negate()::test)).toList()));
   }
 
   /**
-   * A local search for a good order of the sources. It starts with the largest first, and moves one
-   * to either end for as long as that covers more.
+   * Takes one more partial, in a time that does not grow with the window, and says whether it
+   * could. It cannot once input is lost or withdrawn, since that changes how all are judged.
    */
-  private List<List<Partial>> bestOrder(List<List<Partial>> sources) {
-    Map<Partial, DisjointPartials> alone = new HashMap<>();
-    sources.forEach(source -> alone.put(source.get(0), pack(List.of(source))));
-    sources.sort(Comparator.comparing(source -> alone.get(source.get(0)), BY_MERIT.reversed()));
-    List<List<Partial>> order = sources;
-    DisjointPartials best = pack(order);
-    long spans = sources.stream().flatMap(List::stream).mapToLong(p -> p.spans().size()).sum();
-    long tries = MOST_SPANS_TRIED / Math.max(1, spans);
-    for (boolean improved = true; improved; ) {
-      improved = false;
-      for (List<Partial> source : sources) {
-        if (tries-- <= 0) {
-          return order;
-        }
-        List<List<Partial>> moved = new ArrayList<>(order);
-        moved.remove(source);
-        moved.add(source.stream().allMatch(best::has) ? moved.size() : 0, source);
-        DisjointPartials tried = pack(moved);
-        if (BY_MERIT.compare(tried, best) > 0) {
-          order = moved;
-          best = tried;
-          improved = true;
-        }
-      }
+  boolean extend(Partial partial) {
+    if (!disrupted.isEmpty() || partial.reportsLoss()) {
+      return false;
     }
-    return order;
+    candidates.add(partial);
+    if (isUsable.test(partial)) {
+      offer(partial);
+    }
+    return true;
   }
 
-  private DisjointPartials pack(List<List<Partial>> sources) {
-    DisjointPartials disjoint = new DisjointPartials(disrupted);
-    sources.forEach(source -> source.forEach(disjoint::add));
+  /** It chooses again only among the rivals that have been joined by another. */
+  private DisjointPartials chosen() {
+    for (List<Partial> group : rivals.takeGrown()) {
+      long tries = MOST_SPANS_TRIED / Math.max(1, rivals.rivalSpans());
+      DisjointPartials best =
+          new RivalChoice(group, disrupted)
+              .best(each -> disjoint.has(each) || lastChosen.contains(each), tries);
+      group.stream().filter(each -> !best.has(each)).forEach(disjoint::remove);
+      group.stream().filter(each -> best.has(each) && !disjoint.has(each)).forEach(disjoint::add);
+      lastChosen.removeAll(Set.copyOf(group));
+    }
     return disjoint;
   }
 
   /** The chosen partials, in the order in which they were saved. */
   public List<Partial> partials() {
-    return candidates.stream().filter(chosen::has).toList();
+    return candidates.stream().filter(chosen()::has).toList();
   }
 
   /**
@@ -214,9 +169,9 @@ public final class PartialSelection {
     if (voidedAt.containsKey(partition)) {
       return PartitionWindowOffsets.UNKNOWN;
     }
-    PartitionWindowOffsets read = chosen.extent(partition);
-    read = chosen.wasClosedEarly(partition) ? read.unclosed() : read;
-    if (reachedBefore >= read.from() || !chosen.followsDeleted(partition)) {
+    PartitionWindowOffsets read = chosen().extent(partition);
+    read = chosen().wasClosedEarly(partition) ? read.unclosed() : read;
+    if (reachedBefore >= read.from() || !chosen().followsDeleted(partition)) {
       return read;
     }
     return read.to() == read.from()
@@ -235,7 +190,7 @@ public final class PartialSelection {
    * none.
    */
   long firstOffset(int partition) {
-    return chosen.firstOffset(partition);
+    return chosen().firstOffset(partition);
   }
 
   /** Whether some reader found that input was gone, even in a partial that is not used. */
@@ -245,26 +200,26 @@ public final class PartialSelection {
 
   /** Whether the chosen partials reach from a partition's first offset to its last. */
   boolean isWhole(int partition) {
-    return !voidedAt.containsKey(partition) && chosen.isWhole(partition);
+    return !voidedAt.containsKey(partition) && chosen().isWhole(partition);
   }
 
   /** What is still to be read of a partition. Nothing is, if it has lost or withdrawn input. */
   List<Gap> gaps(long windowMs, int partition, boolean withUnreadable) {
-    return disrupted.contains(partition) || chosen.isWhole(partition)
+    return disrupted.contains(partition) || chosen().isWhole(partition)
         ? List.of()
-        : chosen.gaps(windowMs, partition, withUnreadable);
+        : chosen().gaps(windowMs, partition, withUnreadable);
   }
 
   /** Whether any chosen partial has skipped offsets. */
   boolean skipsAny() {
-    return chosen.offsetsRead() < chosen.offsets();
+    return chosen().offsetsRead() < chosen().offsets();
   }
 
   /**
    * What a gap has before the chosen partials' last offset, or all of it if they close the window.
    */
   Optional<Gap> coveredStartOf(Gap gap) {
-    PartitionWindowOffsets read = chosen.extent(gap.partition());
+    PartitionWindowOffsets read = chosen().extent(gap.partition());
     if (read.closed()) {
       return Optional.of(gap);
     }
@@ -293,8 +248,15 @@ public final class PartialSelection {
   public boolean isFinished(IntStream partitions) {
     // A partial that is withdrawn because of one partition is not sent again for its other
     // partitions.
-    DisjointPartials reported = voidedAt.isEmpty() ? chosen : choose(candidates);
+    DisjointPartials reported = voidedAt.isEmpty() ? chosen() : withWithdrawn();
     return partitions.allMatch(p -> voidedAt.containsKey(p) || reported.isWhole(p));
+  }
+
+  private DisjointPartials withWithdrawn() {
+    var all = new PartialSelection(List.of(), List.of(), any -> true, List.copyOf(lastChosen));
+    all.disrupted.addAll(disrupted);
+    candidates.forEach(all::offer);
+    return all.chosen();
   }
 
   /** Each partition as the readers alone describe it. */

@@ -37,6 +37,15 @@ final class PartitionSpans {
     covered += span.length();
   }
 
+  /** The same spans but for one of them. */
+  PartitionSpans without(OffsetSpan span) {
+    List<OffsetSpan> others = new ArrayList<>(all);
+    others.remove(span);
+    PartitionSpans rest = new PartitionSpans(comparesEdges);
+    others.forEach(rest::add);
+    return rest;
+  }
+
   boolean anyClashesWith(OffsetSpan span) {
     if (span.from() >= last) {
       return comparesEdges && (span.to() > earliestEnd || (span.opens() && first < span.from()));

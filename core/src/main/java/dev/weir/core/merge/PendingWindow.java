@@ -135,7 +135,11 @@ final class PendingWindow {
       isRegular &= before == null ? span.opens() : before == span.from();
     }
     firstOffset = Math.min(firstOffset, offset);
-    partialsChanged();
+    if (selection != null && selection.extend(partial)) {
+      choiceChanged();
+    } else {
+      partialsChanged();
+    }
   }
 
   /** Notes a partial that came, and is not kept. */
@@ -185,6 +189,10 @@ final class PendingWindow {
   private void partialsChanged() {
     lastChosen = selection == null ? lastChosen : selection.partials();
     selection = null;
+    choiceChanged();
+  }
+
+  private void choiceChanged() {
     finishedFor = -1;
     draft = null;
   }

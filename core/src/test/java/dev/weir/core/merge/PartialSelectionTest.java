@@ -94,6 +94,52 @@ class PartialSelectionTest {
     assertThat(PartialSelection.of(candidates).isFinished(390)).isTrue();
   }
 
+  @Test
+  void eachOfManyRescuesIsSettledByItself() {
+    List<Partial> candidates = new ArrayList<>();
+    for (int owner = 0; owner < 1000; owner++) {
+      int[] its = {2 * owner, 2 * owner + 1};
+      candidates.add(partial(owner, spans(its, 0, 2)));
+      if (owner % 2 == 0) { // It died, and its two rescuers are needed.
+        candidates.add(partial(owner, spans(its, 2, 6)));
+        candidates.add(partial(2000 + owner, span(its[0], 2, END)));
+        candidates.add(partial(4000 + owner, span(its[1], 2, END)));
+      } else { // It was only slow, and its rescuer was called off.
+        candidates.add(partial(owner, spans(its, 2, END)));
+        candidates.add(partial(2000 + owner, span(its[0], 2, 6)));
+      }
+    }
+
+    assertThat(PartialSelection.of(candidates).isFinished(2000)).isTrue();
+  }
+
+  @Property
+  void takingPartialsOneByOneIsAsGoodAsTakingThemTogether(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Partial> candidates = new ArrayList<>(reports(0, 0, END, random));
+    for (int source = random.nextInt(6); source > 0; source--) {
+      candidates.addAll(reports(source, random.nextInt(END), random.nextInt(END + 1), random));
+    }
+    Collections.shuffle(candidates, random);
+    PartialSelection selection = PartialSelection.of(List.of());
+
+    for (Partial partial : candidates) {
+      assertThat(selection.extend(partial)).isTrue();
+      assertThat(random.nextBoolean() && overlaps(selection.partials())).isFalse();
+    }
+
+    assertThat(overlaps(selection.partials())).isFalse();
+    assertThat(selection.isFinished(PARTITIONS)).isTrue();
+  }
+
+  @Test
+  void aLossHasAllPartialsJudgedAgain() {
+    Partial lossy = partial(2, new OffsetSpan(0, 0, 2, true, false, true));
+
+    assertThat(PartialSelection.of(List.of()).extend(lossy)).isFalse();
+    assertThat(PartialSelection.of(List.of(lossy)).extend(partial(1, span(1, 0, END)))).isFalse();
+  }
+
   private OffsetSpan[] spans(int[] partitions, long from, long to) {
     return IntStream.of(partitions).mapToObj(p -> span(p, from, to)).toArray(OffsetSpan[]::new);
   }

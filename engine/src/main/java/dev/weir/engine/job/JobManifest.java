@@ -18,6 +18,7 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -89,9 +90,10 @@ public record JobManifest(
    */
   public static final int FORMAT = 7;
 
-  /** By job file, since an id is asked for each record and a file may be large. */
-  private static final Map<String, String> DIGESTS =
-      Collections.synchronizedMap(new WeakHashMap<>());
+  /** An id is asked for with each record, of which a thousand readers send 10,000 a second. */
+  private static final Map<List<Object>, String> IDS = new ConcurrentHashMap<>();
+
+  private static final int MOST_IDS = 256;
 
   /** A manifest from before versions is of the first. */
   public JobManifest {
@@ -158,8 +160,12 @@ public record JobManifest(
 
   /** Differs from that of any other version, and of any other job that has had the namespace. */
   public String id() {
-    String file = DIGESTS.computeIfAbsent(jobFile, JobManifest::digest);
-    return digest(List.of(jobVersion, firstWindowMs, seed, shards, file) + inputId);
+    if (IDS.size() > MOST_IDS) {
+      IDS.clear();
+    }
+    return IDS.computeIfAbsent(
+        Arrays.asList(jobVersion, firstWindowMs, seed, shards, jobFile, inputId),
+        key -> digest(List.of(jobVersion, firstWindowMs, seed, shards, digest(jobFile)) + inputId));
   }
 
   /** Whether an earlier release began it. */
