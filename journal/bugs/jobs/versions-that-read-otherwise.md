@@ -38,7 +38,7 @@ is charged to them, since a count does not say why an event was invalid. Counts 
 | Seen | Cause | Fix |
 |---|---|---|
 | After `each: line` was removed, five late records of 1,000 lines left a total exactly 70,000 of 105,000 | The change counted as stricter, so the later version's invalid records were charged. To it each was one event | A version that had items and is now split otherwise reads differently |
-| After `key: g\|r` became `r\|g`, late events with the old key left a total and a bill exactly 7,000 of 14,000 | The rule did not look at keys, though they override the value | Two keys in different layouts read differently. Adding or removing a key does not, since that is ordinary tuning of the same records |
+| After `key: g\|r` became `r\|g`, late events with the old key left a total and a bill exactly 7,000 of 14,000 | The rule did not look at keys, though they override the value | Two keys in different layouts read differently. |
 | `weir apply` could not drop a join whose table could not be read | It now always tries the running job too, for the comparison | If that trial fails, it says so and compares nothing |
 
 The tests are in `ReadingChangeTest`, and `FollowedTableIT.aRegistryThatIsDown…`.
@@ -56,3 +56,12 @@ The tests are in `ReadingChangeTest`, and `FollowedTableIT.aRegistryThatIsDown�
 **What is left.** If the version that raised `max_items` lacks the query, a bill's search of the input that no node has counted still misses such a long record.
 
 The tests are in `ReadingChangeTest`, `LateEventAccountTest.soMayOneWhoseDecimal…` and `LateEventsAfterChangesIT`.
+
+## Found by a second test
+
+| Seen | Cause | Fix |
+|---|---|---|
+| After a `key` was added, or removed from a Protobuf job, late events in the old form left a total and a bill exactly 1,000 of 2,000, and a budget `safe` | We had taken that for tuning of the same records. But an old key may be well formed in the new layout, and a value may lack what its key had | Any change of the key reads differently. In event time it now needs `weir accept --late-input` |
+| The same after a proto2 field got another `default`, or an enum a new first alias | Schemas were compared by numbers, types and the set of names | Defaults, and the name that each number is read as, are compared too |
+
+The tests are in `ReadingChangeTest`, whose two rows for an added and a removed key expected the bug. `LateEventAccountTest.orAgainstAny…` dropped its groups by removing the key, and now has no key in either version.

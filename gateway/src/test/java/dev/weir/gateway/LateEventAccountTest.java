@@ -35,6 +35,8 @@ class LateEventAccountTest {
   private final Served served =
       new Served(Gateway.Options.local(0)).serve(store, Duration.ofMinutes(1));
 
+  private UnaryOperator<String> first = Log::inEventTime;
+
   @AfterEach
   void stop() {
     served.close();
@@ -68,8 +70,12 @@ class LateEventAccountTest {
     return log.window(nth, 0).row("c1", "east", 100).row("small", "east", Log.exact(1), 1, 0);
   }
 
+  private static String unkeyed(String file, String strata) {
+    return file.replaceAll("(?m)^key:.*", "strata: [%s]".formatted(strata));
+  }
+
   private void publishUntilTheChange() {
-    log.changeWithCounters(store, 1, Log::inEventTime);
+    log.changeWithCounters(store, 1, first);
     for (int nth = 1; nth < 10; nth++) {
       served.add(count(nth).commit(), window(nth).commit());
     }
@@ -121,9 +127,8 @@ class LateEventAccountTest {
 
   @Test
   void orAgainstAnyIfTheJobNoLongerHasThoseGroups() throws Exception {
-    UnaryOperator<String> unkeyed =
-        file -> renamed(file).replaceAll("(?m)^key:.*", "strata: [type]");
-    publishAfter(unkeyed, count -> withLate(count, 1));
+    first = file -> unkeyed(Log.inEventTime(file), "campaign_id, region, type");
+    publishAfter(file -> unkeyed(renamed(file), "type"), count -> withLate(count, 1));
 
     assertThat(highs()).containsExactly("1000", "2");
   }

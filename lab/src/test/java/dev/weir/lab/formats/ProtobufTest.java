@@ -84,6 +84,18 @@ class ProtobufTest {
     events.readGarbled(order);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0a02c3a9, é", "0a03efbfbd, \uFFFD", "0a01e9, v must be text", "0a01611201e9, a"})
+  void anUncheckedStringThatIsNotUtf8IsNoText(String hex, String expected) {
+    Events events =
+        new Events(
+            "format: protobuf\nschema: 'syntax = \"proto2\";"
+                + " message E { optional string v = 1; optional string unread = 2; }'",
+            "v: {type: text}");
+
+    assertThat(events.read(bytes(hex))).startsWith(expected);
+  }
+
   @Test
   void garbledEventsOfAClosedSchemaAreReadAlike() {
     Events events =

@@ -241,7 +241,10 @@ final class ProtobufReader implements RecordReader {
       case FLOAT, DOUBLE -> FieldPathNode.decimal((Number) value);
       case BOOL -> value;
       // In a field without explicit presence, an absent string reads as empty.
-      case STRING -> !field.hasPresence() && !field.isRepeated() && value.equals("") ? null : value;
+      case STRING -> {
+        boolean isAbsent = !field.hasPresence() && !field.isRepeated() && value.equals("");
+        yield isAbsent ? null : value instanceof String ? value : BYTES;
+      }
       // A value that the schema does not list goes by its number, as in Protobuf's JSON.
       case ENUM ->
           value instanceof EnumValueDescriptor listed ? listed.getName() : value.toString();

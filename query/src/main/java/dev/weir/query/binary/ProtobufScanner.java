@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -221,7 +222,7 @@ final class ProtobufScanner {
       case FLOAT -> in.readFloat();
       case DOUBLE -> in.readDouble();
       case BOOL -> in.readBool();
-      case STRING -> field.needsUtf8Check() ? in.readStringRequireUtf8() : in.readString();
+      case STRING -> field.needsUtf8Check() ? in.readStringRequireUtf8() : textOr(in.readBytes());
       case BYTES -> in.readBytes();
       case ENUM -> {
         int number = in.readEnum();
@@ -230,6 +231,11 @@ final class ProtobufScanner {
       }
       case MESSAGE, GROUP -> throw new IllegalArgumentException(field + " is no scalar");
     };
+  }
+
+  /** Bytes that are no text stay bytes, or different ones would be read as the same text. */
+  private static Object textOr(ByteString bytes) {
+    return bytes.isValidUtf8() ? bytes.toStringUtf8() : bytes;
   }
 
   private void readPacked(

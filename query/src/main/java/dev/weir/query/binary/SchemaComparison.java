@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -58,13 +59,24 @@ public final class SchemaComparison {
         && written.hasPresence() == read.hasPresence()
         && switch (written.getJavaType()) {
           case MESSAGE -> agree(written.getMessageType(), read.getMessageType(), met);
-          case ENUM -> namesOf(read.getEnumType()).containsAll(namesOf(written.getEnumType()));
-          default -> true;
+          case ENUM ->
+              namesOf(read.getEnumType()).containsAll(namesOf(written.getEnumType()))
+                  && defaultOf(written).equals(defaultOf(read));
+          default -> defaultOf(written).equals(defaultOf(read));
         };
   }
 
+  /** What a record that leaves the field out is read as having. */
+  private static Optional<Object> defaultOf(FieldDescriptor field) {
+    return field.isRepeated() || (field.hasPresence() && !field.hasDefaultValue())
+        ? Optional.empty()
+        : Optional.ofNullable(ProtobufReader.valueOf(field, field.getDefaultValue()));
+  }
+
+  /** A number that has several names is read as the first. */
   private static List<Map.Entry<Integer, String>> namesOf(EnumDescriptor type) {
     return type.getValues().stream()
+        .map(value -> type.findValueByNumber(value.getNumber()))
         .map(value -> Map.entry(value.getNumber(), value.getName()))
         .toList();
   }

@@ -9,6 +9,7 @@ import dev.weir.core.job.Sources;
 import dev.weir.query.binary.SchemaComparison;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -72,22 +73,18 @@ public enum ReadingChange {
   }
 
   /**
-   * A key overrides the value, so an old one in another layout gives an event the wrong fields. A
-   * version with no key reads the value, and one that is the first to name a key describes the keys
-   * that the topic has.
+   * A key overrides the value, so an old one in another layout gives an event the wrong fields.
+   * That goes for a version that is the first to name a key, too. And one that names none lacks the
+   * fields that producers wrote only there.
    */
   private static boolean misreadsKeys(Job written, Job read, int source) {
-    Job before = SourceJobs.of(written, source);
-    Job after = SourceJobs.of(read, source);
-    return before.keySeparator().isPresent()
-        && after.keySeparator().isPresent()
-        && !layoutOfKey(before).equals(layoutOfKey(after));
+    return !layoutOfKey(SourceJobs.of(written, source))
+        .equals(layoutOfKey(SourceJobs.of(read, source)));
   }
 
-  private static List<Object> layoutOfKey(Job job) {
-    return List.of(
-        job.keySeparator(),
-        job.keyFields().stream().map(field -> job.fields().get(field).path()).toList());
+  private static Optional<List<Object>> layoutOfKey(Job job) {
+    var paths = job.keyFields().stream().map(field -> job.fields().get(field).path()).toList();
+    return job.keySeparator().map(separator -> List.of(separator, paths));
   }
 
   private static boolean splitAlike(Encoding written, Encoding read) {

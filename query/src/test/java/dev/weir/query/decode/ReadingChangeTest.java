@@ -29,6 +29,9 @@ class ReadingChangeTest {
           case "json" -> "";
           case "proto" ->
               "format: protobuf\nschema: 'syntax = \"proto3\"; message E { %s }'".formatted(detail);
+          case "proto2" ->
+              "format: protobuf\nschema: 'syntax = \"proto2\"; message E { optional int64 v = 1; %s }'"
+                  .formatted(detail);
           case "avro" ->
               "format: avro\nschema: '{\"type\":\"record\",\"name\":\"E\",\"fields\":[%s]}'"
                   .formatted(detail.replaceAll("\\w", "{\"name\":\"$0\",\"type\":\"long\"}"));
@@ -61,6 +64,11 @@ class ReadingChangeTest {
           proto    | int64 v = 1; | proto    | int64 v = 1; int64 w = 2; | ALIKE
           proto    | int64 v = 1; | proto    | int64 v = 2;              | DIFFERENT
           proto    | int64 v = 1; | proto    | sint64 v = 1;             | DIFFERENT
+          proto2   | optional int32 a = 2 [default=1]; | proto2 | optional int32 b = 2 [default=1]; | ALIKE
+          proto2   | optional int32 a = 2 [default=1]; | proto2 | optional int32 a = 2 [default=2]; | DIFFERENT
+          proto2   | optional int32 a = 2; | proto2 | optional int32 a = 2 [default=0]; | DIFFERENT
+          proto2   | enum K { A = 1; } optional K k = 2; | proto2 | enum K { option allow_alias = true; A = 1; B = 1; } optional K k = 2; | ALIKE
+          proto2   | enum K { A = 1; } optional K k = 2; | proto2 | enum K { option allow_alias = true; B = 1; A = 1; } optional K k = 2; | DIFFERENT
           """)
   void onlyAVersionThatFindsTheSameEventsReadsAlike(
       String was, String wasDetail, String now, String nowDetail, ReadingChange expected) {
@@ -76,8 +84,9 @@ class ReadingChangeTest {
     "g|r, r|g, DIFFERENT",
     "g, r, DIFFERENT",
     "g|r, g:r, DIFFERENT",
-    "g|r, , ALIKE",
-    ", g|r, ALIKE"
+    "g|r, , DIFFERENT",
+    ", g|r, DIFFERENT",
+    ", , ALIKE"
   })
   void aKeyInAnotherLayoutIsReadDifferently(String was, String now, ReadingChange expected) {
     Job written = keyed(was);

@@ -1,5 +1,8 @@
 package dev.weir.tools.verify.truth;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -87,6 +90,8 @@ final class BinaryEventParser {
   /** Of the event in hand. */
   private HiddenFields hidden;
 
+  private byte[] eventBytes;
+
   BinaryEventParser(Encoding encoding, boolean fillsIn, boolean readsIds) {
     this.fillsIn = fillsIn;
     this.readsIds = readsIds;
@@ -107,6 +112,7 @@ final class BinaryEventParser {
     if (hidden.areAll()) {
       return null;
     }
+    eventBytes = value;
     int start = framed ? HEADER_BYTES : 0;
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, start, value.length - start, null);
     try {
@@ -386,6 +392,11 @@ final class BinaryEventParser {
     return members;
   }
 
+  private boolean isInEvent(String text) {
+    return new String(eventBytes, ISO_8859_1)
+        .contains(new String(text.getBytes(UTF_8), ISO_8859_1));
+  }
+
   private Object ofField(FieldDescriptor field, Object value) {
     if (value instanceof List<?> items) {
       return new Items(
@@ -393,6 +404,9 @@ final class BinaryEventParser {
     }
     if (value instanceof Message message) {
       return ofMessage(message);
+    }
+    if (value instanceof String text && text.contains("\uFFFD") && !isInEvent(text)) {
+      return UNREADABLE; // The library has replaced bytes that are not UTF-8.
     }
     if (value instanceof EnumValueDescriptor choice) {
       return choice.getIndex() < 0 ? "" + choice.getNumber() : choice.getName();
