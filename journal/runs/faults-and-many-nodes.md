@@ -4,3 +4,7 @@
 
 **Questions,** written before it. With a third of the large load and all of its groups, where does the time go when a job starts under load, when a zone's nodes die in a burst, and when readers must skip?
 Then, at 8M events/s, are 250 nodes on time, and which cost grows with their number? One machine holds neither 24 shards with their own cores nor 250 JVMs, and the earlier runs kept no profile.
+
+## The second run
+
+**Question,** written before it. With rivals chosen group by group, do a thousand nodes that join under 8M events/s publish every window whole and on time, and if not, which step has the time?
