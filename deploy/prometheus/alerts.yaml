@@ -46,7 +46,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "A producer keeps writing invalid events: {{ $labels.subject }}. The dead-letter topic says where."
+          summary: "Bad input keeps coming, in {{ $labels.subject }}. 'weir status' says what it is, and how to find it."
 
       - alert: WeirEventsLeftOut
         expr: max by (job, subject) (weir_trouble{cause="unused_input",severity="alarm"})

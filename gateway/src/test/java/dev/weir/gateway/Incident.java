@@ -66,7 +66,12 @@ enum Incident {
       "malformed events: cost_micros",
       "subject=\"field cost_micros\"} 1",
       "--bootstrap-server kafka-0:9092",
-      "--partition 2 --offset 77");
+      "--partition 2 --offset 77"),
+  JUNK_IN_ANOTHER_SOURCE(
+      "warning",
+      "malformed events: not JSON",
+      "subject=\"topic clicks\"} 1",
+      "--topic clicks --partition 1 --offset 5");
 
   /** Each is staged long after the one before, so that nothing of that one is remembered. */
   private static final int WINDOWS_APART = 70;
@@ -115,6 +120,8 @@ enum Incident {
     } else if (this == BAD_FIELD) {
       served.cluster.add(
           new DeadLetter(2, 77, "cost_micros must be an integer from 0 to 1000000"), nowMs);
+    } else if (this == JUNK_IN_ANOTHER_SOURCE) {
+      served.cluster.add(new DeadLetter("clicks", 1, 5, "not JSON", "{"), nowMs);
     }
   }
 

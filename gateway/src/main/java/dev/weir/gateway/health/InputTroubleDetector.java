@@ -40,7 +40,7 @@ public final class InputTroubleDetector {
     findings.stream()
         .flatMap(each -> each.tables().stream())
         .filter(table -> table.state() != null)
-        .flatMap(table -> ofTable(table).stream())
+        .flatMap(table -> ofTable(table, bootstrap).stream())
         .filter(
             trouble ->
                 troubles.stream().map(Trouble::headline).noneMatch(trouble.headline()::equals))
@@ -49,7 +49,7 @@ public final class InputTroubleDetector {
     return troubles;
   }
 
-  private static Optional<Trouble> ofTable(InputFindings.Table table) {
+  private static Optional<Trouble> ofTable(InputFindings.Table table, String bootstrap) {
     String subject = "table " + table.name();
     String unread = "Until then its windows miss input. They are recounted afterwards.";
     return Optional.ofNullable(
@@ -98,7 +98,8 @@ public final class InputTroubleDetector {
                       "Table %s has bad rows".formatted(table.name()),
                       "%,d of its %,d rows have a missing or illegal value. Events that need one are invalid, as are all that find no row if its ON column is one."
                           .formatted(table.badRows(), table.rows()),
-                      "'weir check --bootstrap' shows one. Write those rows again.");
+                      "Write those rows again. To see one, run this with the job's file: weir check --bootstrap %s --job FILE"
+                          .formatted(bootstrap));
         });
   }
 

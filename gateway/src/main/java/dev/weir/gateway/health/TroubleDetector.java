@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -289,11 +290,12 @@ public final class TroubleDetector {
         .forEach(
             entry -> {
               DeadLetter letter = entry.latest();
+              String topic = Objects.requireNonNullElse(letter.topic(), job.topic());
               boolean isOfKey = letter.reason().startsWith(KeyCheck.ABOUT_A_KEY);
               add(
                   Cause.BAD_INPUT,
                   Severity.WARNING,
-                  fieldIn(letter.reason()),
+                  fieldIn(letter.reason()).orElse("topic " + topic),
                   "A producer has sent "
                       + (isOfKey ? "wrong keys: " : "malformed events: ")
                       + letter.reason(),
@@ -310,20 +312,19 @@ public final class TroubleDetector {
                           + " --partition %d --offset %d --max-messages 1 --formatter-property print.key=true")
                       .formatted(
                           command("kafka-console-consumer.sh"),
-                          job.topic(),
+                          topic,
                           letter.partition(),
                           letter.offset()));
             });
   }
 
-  private String fieldIn(String reason) {
+  private Optional<String> fieldIn(String reason) {
     List<String> words = Arrays.asList(reason.split("[\\s'\":,]+", -1));
     return job.fields().stream()
         .map(Field::name)
         .filter(words::contains)
         .findFirst()
-        .map(name -> "field " + name)
-        .orElse("");
+        .map(name -> "field " + name);
   }
 
   private static boolean hasTooManyGroups(WindowHealth window) {

@@ -201,6 +201,8 @@ class FollowedTableIT {
           .atMost(Site.PATIENCE)
           .until(() -> site.status().troubles().toString().contains("campaigns has bad rows"));
       assertThat(first.output()).contains("has a bad row, that of key 'c'");
+      assertThat(site.status().troubles().toString())
+          .containsPattern("weir check --bootstrap \\S+ --job FILE");
 
       first.stop(Site.PATIENCE);
       put(site, producer, "c", "mended");
@@ -554,6 +556,36 @@ class FollowedTableIT {
   }
 
   /** Writes to each partition, so that its segment rolls, until the old value is gone. */
+  @Test
+  void aChangeThatNarrowsATableIsAppliedThoughTheOldOneOutgrowsTheCommandsHeap() throws Exception {
+    String notes = ", notes: {type: text}";
+    String wide =
+        JOB.replace("advertiser: {type: text}", "advertiser: {type: text}" + notes)
+            .replace("AS spend FROM", "AS spend, COUNT(notes) AS noted FROM");
+    try (Site site = new Site(folder, "2s", wide);
+        var producer = Impressions.producer(Map.of("compression.type", "lz4"))) {
+      site.createInput(1, "LogAppendTime");
+      createTable(site, Map.of("message.timestamp.type", "LogAppendTime"));
+      ChildProcess node = site.startNode("--roles=reader,merger");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      node.stop(Site.PATIENCE);
+      for (int row = 0; row < 40_000; row++) {
+        String value = "{\"advertiser\":\"a\",\"notes\":\"%s\"}".formatted("n".repeat(4000));
+        var unused = producer.send(new ProducerRecord<>(tableOf(site), "c" + row, value));
+      }
+      producer
+          .send(new ProducerRecord<>(site.input(), "{\"campaign_id\":\"c1\",\"cost_micros\":7}"))
+          .get();
+      producer.flush();
+      String narrow = site.jobText().replace(notes, "").replace(", COUNT(notes) AS noted", "");
+
+      site.limitHeap("256m");
+      String output = Site.succeed(site.start("apply", "--job", site.write("narrow.yaml", narrow)));
+
+      assertThat(output).contains("not compared with the one that runs", "needs a larger heap");
+    }
+  }
+
   private static void awaitCompaction(Site site, Producer<byte[], byte[]> producer) {
     await()
         .atMost(Site.PATIENCE)

@@ -30,6 +30,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * Verifies a job on a cluster in two steps: a census of the input, which can be spread over
@@ -153,10 +154,15 @@ public final class Verifier {
   /** Reads a share of the input, after waiting for its latest window to close. */
   public InputCensus census(WorkShare part, List<AckedRange> acked, int threads)
       throws InterruptedException {
-    return census(part, acked, threads, share -> {});
+    return census(part, acked, threads, share -> {}, waitMs -> {});
   }
 
-  InputCensus census(WorkShare part, List<AckedRange> acked, int threads, DoubleConsumer progress)
+  InputCensus census(
+      WorkShare part,
+      List<AckedRange> acked,
+      int threads,
+      DoubleConsumer progress,
+      LongConsumer onWait)
       throws InterruptedException {
     long deadlineMs = job.queries().stream().mapToLong(Query::deadlineMs).max().orElseThrow();
     long nowMs = System.currentTimeMillis();
@@ -165,7 +171,10 @@ public final class Verifier {
     long inputEndMs = closeAfter(lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs);
     long endMs = version.map(JobVersionUnderAudit::endMs).orElse(Long.MAX_VALUE);
     long toMs = job.windowOf(Math.min(endMs, options.toMs().orElse(Math.max(dueMs, inputEndMs))));
-    Thread.sleep(Math.max(0, toMs - dueMs));
+    if (toMs > dueMs) {
+      onWait.accept(toMs - dueMs);
+      Thread.sleep(toMs - dueMs);
+    }
     long fromMs = firstWindowMs(toMs);
     long readFromMs =
         version

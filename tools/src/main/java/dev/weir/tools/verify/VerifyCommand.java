@@ -229,7 +229,12 @@ public final class VerifyCommand implements Callable<Integer> {
         part,
         acked,
         Math.max(1, threads),
-        share -> err.printf("Read %.0f%% of the input%n", 100 * share).flush());
+        share -> err.printf("Read %.0f%% of the input%n", 100 * share).flush(),
+        waitMs ->
+            err.printf(
+                    "Waiting %d s, until the last window's result is due. An earlier --to needs no wait%n",
+                    (waitMs + 999) / 1000)
+                .flush());
   }
 
   private void print(AuditReport report) {
