@@ -21,4 +21,4 @@ From other work on the same build:
 
 6. [One run's replay failed](../decisions/two-replicas-for-partials.md#runs) in every window that had events, and did not again. A harness and nodes of two builds of the cells' encoding would do that, but nothing shows that it was so.
 7. The controller's death just after a close cost about 13 s in all three runs, one of them on the earlier build.
-8. `weir apply` without `--force` once ran out of a heap of 256 MB while it tried a large old table.
+8. `weir apply` without `--force` once ran out of a heap of 256 MB while it tried a large old table. [Since fixed](../bugs/tables/command-outgrew-its-heap.md).

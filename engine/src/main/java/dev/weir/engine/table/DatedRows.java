@@ -103,8 +103,8 @@ final class DatedRows {
     for (var next = scan.next(ends); next.isPresent(); next = scan.next(ends)) {
       long timeMs = Math.max(0, Math.min(next.get().timestamp(), nowMs));
       reach(scan, next.get().partition(), next.get().offset(), timeMs);
-      take(next.get(), timeMs);
-      TableSnapshot.requireRoom(table, rows);
+      var record = next.get();
+      TableSnapshot.grow(table, rows, () -> take(record, timeMs));
     }
     for (int partition = 0; partition < ends.size(); partition++) {
       reach(scan, partition, ends.get(partition), nowMs);

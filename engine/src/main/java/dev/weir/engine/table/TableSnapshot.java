@@ -20,11 +20,24 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
   private static final long PATIENCE_MS = 15_000;
   private static final int BATCH_BYTES = 1 << 20;
 
-  static void requireRoom(FollowedTable table, TableRows rows) {
-    if (rows.bytes() > Runtime.getRuntime().maxMemory() / 2) {
-      throw new SetupException(
-          "Table %s needs a larger heap, such as WEIR_JAVA_OPTS=-Xmx4g.".formatted(table.name()));
+  /**
+   * Changes rows that are thrown away if this throws. They grow by copying one large array, and
+   * only the collector knows whether that fits. Its failure leaves the rest of the heap as it was.
+   */
+  static void grow(FollowedTable table, TableRows rows, Runnable change) {
+    try {
+      change.run();
+    } catch (OutOfMemoryError noRoomForTheCopy) {
+      throw tooLarge(table);
     }
+    if (rows.bytes() > Runtime.getRuntime().maxMemory() / 2) {
+      throw tooLarge(table);
+    }
+  }
+
+  private static SetupException tooLarge(FollowedTable table) {
+    return new SetupException(
+        "Table %s needs a larger heap, such as WEIR_JAVA_OPTS=-Xmx4g.".formatted(table.name()));
   }
 
   static String lacksTopic(FollowedTable table) {
@@ -56,8 +69,7 @@ public record TableSnapshot(FollowedTable table, TableRows rows, Optional<String
       long nowMs = System.currentTimeMillis();
       long before = copier.progress();
       List<RowChange> changes = copier.next(rows, 0, 0, BATCH_BYTES, nowMs);
-      rows.apply(changes);
-      requireRoom(table, rows);
+      grow(table, rows, () -> rows.apply(changes));
       if (before != copier.progress()) {
         progressMs = nowMs;
       } else if (copier.isAbsent()) {
