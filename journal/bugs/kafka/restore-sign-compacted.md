@@ -23,6 +23,6 @@ so one from its last 2 or 3 s in touch, was not noticed once the ends were compa
 ## An absence of over an hour (K-48)
 
 The status topic keeps an hour, so a longer absence left no witness. Any record that was written in the epoch will do, however old. So a node now also notes the latest stamp of the decisions, which are kept for a week,
-and goes on if either record is there. It asks every 30 s, which adds a thirtieth to that cost.
+and goes by that record if the status has expired. It asks every 30 s, which adds a thirtieth to that cost.
 
 It still exits if it has no such record: after a week, or if it lost touch before it had seen a window published in that epoch and is away for over an hour. `RestoreWatcherTest.norIsAnAbsenceThatOutlastsTheStatus` shows the fix.

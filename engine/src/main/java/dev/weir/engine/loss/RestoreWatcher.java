@@ -277,13 +277,19 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private void requireProofOfNoRestore(List<OwnWrites.Write> written, long epochEnd) {
     if (seen.areCompacted()
         && topicId().equals(topicId)
-        && !((hasWitness(status) || hasWitness(decisions))
+        && !((hasWitness(status) || (hasStatusExpired() && hasWitness(decisions)))
             && written.stream().allMatch(write -> write.offset() < epochEnd || isInLog(write)))) {
       isRestored = true;
       throw new SetupException(
           "Kafka no longer has the records that this node saw before it lost touch, and may have"
               + " been restored from a backup meanwhile. Start this node again.");
     }
+  }
+
+  /** The status is the later witness, so its lack counts unless retention explains it. */
+  private boolean hasStatusExpired() {
+    long oldestMs = await(ask(admin, status, OffsetSpec.forTimestamp(0))).timestamp();
+    return oldestMs < 0 || oldestMs > epoch.witnessMs(status);
   }
 
   private boolean hasWitness(TopicPartition witness) {

@@ -103,6 +103,14 @@ class RestoreWatcherTest {
     assertThat(stopsTheNode()).isFalse();
   }
 
+  @Test
+  void theDecisionsDoNotVouchForALogThatHasOlderStatusAndLacksTheLast() {
+    restoreTo(3000);
+    status.removeIf(record -> record.timestamp() == 1500);
+
+    assertThat(stopsTheNode()).isTrue();
+  }
+
   private void restoreTo(long backupMs) {
     decisions.removeIf(record -> record.timestamp() > backupMs);
     firstEpochEnd = ends.stream().filter(record -> record.timestamp() <= backupMs).count();
