@@ -23,3 +23,6 @@ two jobs with the same `--seed` and start then had one id if their files collide
 and a starting node asked a fresh history for each source's topic, so it parsed every file once more for each source. `JobHistory.inputTopics` now parses only the latest (`JobHistoryTest.itsTopicsAreTold…`).
 Half of each parse was a pattern that trims a table's cells, and is now used only on cells that may need it: a file of 720 KB takes 75 ms of CPU, from 155.
 A start still parses every version once, and so does any command that needs the latest job. Storing each version's late counters with it would end that.
+
+**Later still: no one part is to blame (K-28).** 150 such files were parsed under Java Flight Recorder, on crowded cores. Each took 156 ms of CPU in the first fifty, and 58 in the last.
+Of the samples, 18% were in YAML, 28% in the CSV, 31% in building the join's lookups and 10% outside the parser, where the job is hashed. So no cheaper step would halve a start, and nothing was changed. It takes a stored outline of each version.

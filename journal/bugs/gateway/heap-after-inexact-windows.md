@@ -22,3 +22,6 @@ Pages in the heap have at most 420 kB of numbers. The same command now ends with
 The gateway had probably given up its quarter's sums, and was adding single windows. The limits for old rows, old rollups and runs are still separate, and all of them at their worst would pass the heap. Only long ranges on a gateway with no disk could reach that.
 
 **Tests.** `InexactWindowsTest`. Its tests of the budget and of the pages fail on `23395602`. None provokes the second and third.
+
+**What is left, by a reading of `StoreRoom` (K-27).** As shares of the heap, the day takes 1/4, old rows 1/16, one total's old rollups 1/4, merged runs 1/32, a rebuilt quarter 1/8, and one large total 1/4. That is 97%, with nothing for the rest.
+Smaller shares would refuse ranges that are answered today, so they need one account that all draw on. That was not tried.

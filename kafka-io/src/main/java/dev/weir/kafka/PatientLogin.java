@@ -31,12 +31,14 @@ public final class PatientLogin extends OAuthBearerRefreshingLogin {
   /** Kafka's login has no timeouts, so a provider that hangs would never be asked again. */
   private static final int TIMEOUT_MS = 10_000;
 
+  private static final String NO_TOKEN = "no_token";
   private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Why the last request of each open login failed, if it did. */
   private static final Map<PatientLogin, String> FAILURES = new ConcurrentHashMap<>();
 
   private final TokenSupply supply = new TokenSupply(InstantSource.system());
+  private final Object asking = new Object();
   private Map<String, ?> settings;
   private volatile boolean goesWithoutToken;
   private volatile boolean isClosed;
@@ -60,6 +62,7 @@ public final class PatientLogin extends OAuthBearerRefreshingLogin {
   /** Why this process has no token, if it has none. */
   static Optional<String> lackOfToken() {
     return FAILURES.entrySet().stream()
+        .filter(failure -> !failure.getKey().isClosed)
         .filter(failure -> failure.getKey().supply.state() != TokenSupply.State.USABLE)
         .map(Map.Entry::getValue)
         .findAny();
@@ -113,12 +116,21 @@ public final class PatientLogin extends OAuthBearerRefreshingLogin {
     }
   }
 
-  /** It does not wait for Kafka's thread, which may be waiting for the provider. */
+  /**
+   * Kafka's thread is interrupted only between requests, since it would otherwise repeat one with
+   * no pause. The caller does not wait for that.
+   */
   @Override
   public void close() {
     isClosed = true;
-    FAILURES.remove(this);
-    new DaemonThreads("weir-sign-out").execute(super::close);
+    new DaemonThreads("weir-sign-out")
+        .execute(
+            () -> {
+              synchronized (asking) {
+                FAILURES.remove(this);
+              }
+              super.close();
+            });
   }
 
   private void noteFailure(String reason) {
@@ -140,18 +152,25 @@ public final class PatientLogin extends OAuthBearerRefreshingLogin {
       if (callbacks.length != 1 || !(callbacks[0] instanceof OAuthBearerTokenCallback answer)) {
         provider.handle(callbacks);
       } else if (!goesWithoutToken) {
-        ask(answer);
+        synchronized (asking) {
+          if (isClosed) {
+            answer.error(NO_TOKEN, "The login is closed", null);
+          } else {
+            ask(answer);
+          }
+        }
       }
     }
 
-    private void ask(OAuthBearerTokenCallback answer)
-        throws IOException, UnsupportedCallbackException {
+    private void ask(OAuthBearerTokenCallback answer) throws UnsupportedCallbackException {
       try {
         provider.handle(new Callback[] {answer});
       } catch (IOException | RuntimeException e) {
         supply.failed(e);
-        noteFailure(ClientFault.describe(e, settings));
-        throw e;
+        String reason = ClientFault.describe(e, settings);
+        noteFailure(reason);
+        answer.error(NO_TOKEN, reason, null); // Kafka would log an exception's whole trace.
+        return;
       }
       if (answer.token() == null) {
         supply.refused();

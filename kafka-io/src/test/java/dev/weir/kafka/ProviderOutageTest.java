@@ -20,6 +20,7 @@ class ProviderOutageTest {
   private static final String ALLOWED_URLS = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
 
   private final AtomicBoolean wasAsked = new AtomicBoolean();
+  private volatile int status = 503;
   private HttpServer provider;
   private String address;
 
@@ -31,7 +32,7 @@ class ProviderOutageTest {
         exchange -> {
           try (exchange) {
             wasAsked.set(true);
-            exchange.sendResponseHeaders(503, -1);
+            exchange.sendResponseHeaders(status, -1);
           }
         });
     provider.start();
@@ -48,6 +49,19 @@ class ProviderOutageTest {
   /** A starting node waits out a retriable error, and exits at a mistake in its setup. */
   @Test
   void theOutageIsNotTakenForAMistakeInTheSettings() {
+    assertThat(failureToMakeAClient()).isNull();
+  }
+
+  @Test
+  void theProvidersOwnRefusalIs() {
+    status = 401;
+
+    assertThat(failureToMakeAClient())
+        .isInstanceOf(SetupException.class)
+        .hasMessageContainingAll("401", "--kafka-config");
+  }
+
+  private Throwable failureToMakeAClient() {
     Map<String, String> settings =
         Map.of(
             "security.protocol",
@@ -69,6 +83,6 @@ class ProviderOutageTest {
     if (!wasAsked.get()) {
       throw new IllegalStateException("The provider was never asked", thrown);
     }
-    assertThat(thrown instanceof SetupException).as("%s", thrown).isFalse();
+    return thrown;
   }
 }
