@@ -60,6 +60,16 @@ final class CloseTimes {
    * @param isOldest whether all earlier windows are published, so that no outage is under way
    */
   long graceMs(boolean isOldest, boolean awaitsHelpers) {
+    return graceMs(isOldest, awaitsHelpers, 0);
+  }
+
+  /**
+   * The same if partials may be slow to save. Helpers are done two steps before the cutoff at the
+   * latest, and their partials take about as long as the others did.
+   *
+   * @param saveMs how long after the window's end the quickest reader's last partial came
+   */
+  long graceMs(boolean isOldest, boolean awaitsHelpers, long saveMs) {
     long stepMs = schedule.deadlineMs() / 20;
     long lateMs = schedule.endMs(0) + schedule.deadlineMs() - DeadlineSchedule.LATE_MARGIN_MS;
     long spareMs =
@@ -70,6 +80,7 @@ final class CloseTimes {
     } else if (lastMs == 0 || !(hasManyGroups || awaitsHelpers)) {
       return 0;
     }
-    return Math.max(0, Math.min(2 * stepMs, spareMs));
+    long wantedMs = Math.max(2 * stepMs, awaitsHelpers ? saveMs - 2 * stepMs : 0);
+    return Math.max(0, Math.min(wantedMs, spareMs));
   }
 }

@@ -225,8 +225,9 @@ final class DueWindows {
   }
 
   private boolean stopsWaiting(long windowMs, long nowMs, long readToMs) {
-    long graceMs =
-        closes.graceMs(windowMs == windows.ledger.settledBeforeMs(), windowMs == helpedWindowMs);
+    boolean isOldest = windowMs == windows.ledger.settledBeforeMs();
+    long saveMs = windows.get(windowMs).toAdd.firstEndedMs() - schedule.endMs(windowMs);
+    long graceMs = closes.graceMs(isOldest, windowMs == helpedWindowMs, saveMs);
     uncutWindowMs = !waitsForAll && graceMs >= schedule.deadlineMs() ? windowMs : uncutWindowMs;
     return !waitsForAll
         && nowMs >= schedule.cutoffMs(windowMs) + graceMs

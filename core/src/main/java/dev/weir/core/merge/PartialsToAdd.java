@@ -32,10 +32,12 @@ final class PartialsToAdd {
   /** The sources whose readers have lived to read some partition to the window's end. */
   private final Set<Long> ended = new HashSet<>();
 
+  private long firstEndedMs;
   private List<Gap> lastOrders = List.of();
 
   void add(Partial partial, long nowMs) {
     if (partial.spans().stream().anyMatch(OffsetSpan::closes)) {
+      firstEndedMs = ended.isEmpty() ? nowMs : firstEndedMs;
       ended.add(partial.header().source());
     }
     if (partial.spans().stream().anyMatch(OffsetSpan::isContested)) {
@@ -67,6 +69,11 @@ final class PartialsToAdd {
 
   boolean hasReaderEnded(Partial partial) {
     return ended.contains(partial.header().source());
+  }
+
+  /** When the first partial came that ended the window in some partition; 0 if none has. */
+  long firstEndedMs() {
+    return firstEndedMs;
   }
 
   boolean hasHelpersPartial() {

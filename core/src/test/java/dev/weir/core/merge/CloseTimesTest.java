@@ -51,6 +51,17 @@ class CloseTimesTest {
   }
 
   @Test
+  void helpersHaveLongerIfOthersPartialsWereSlowToSaveButOnlyWhileTheResultCanBeOnTime() {
+    CloseTimes times = after();
+    times.took(40, false);
+
+    assertThat(times.graceMs(true, true, 150)).isEqualTo(200);
+    assertThat(times.graceMs(true, true, 550)).isEqualTo(350);
+    assertThat(times.graceMs(true, true, 900)).isEqualTo(420);
+    assertThat(times.graceMs(true, false, 900)).isZero();
+  }
+
+  @Test
   void theUsualCutoffHoldsUntilALongWindowHasClosed() {
     CloseTimes times = after(300, 300);
     times.forget();
