@@ -56,11 +56,16 @@ class PeakFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: HELP-1, a rescue misses the cutoff if partials take 0.6 s to save",
-      withExceptions = AssertionError.class)
   void norIfTheyAreSlowerStill() {
     assertThat(StudyRun.of("peak --save-ms 600 --faults zone --moments=250").exit()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: HELP-1, a loan misses the cutoff if partials take 0.6 s to save",
+      withExceptions = AssertionError.class)
+  void norIfTheSurvivorsThenHaveToLend() {
+    assertThat(StudyRun.of("peak --save-ms 600 --faults zone --moments=-7000").exit()).isZero();
   }
 
   private static String assertAllRead(String options) {
