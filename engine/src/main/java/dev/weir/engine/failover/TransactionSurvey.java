@@ -59,6 +59,8 @@ final class TransactionSurvey {
   private final List<String> ids;
   private final Map<String, TransactionDescription> known = new HashMap<>();
   private final List<Entry> entries;
+  private final List<Entry> lastEntries;
+  private final Map<TopicPartition, List<Node>> inSync = new HashMap<>();
   private final Map<TopicPartition, LabelledPartition> readable = new LinkedHashMap<>();
 
   /** The open transactions of these ids under a producer id that the coordinator has forgotten. */
@@ -86,7 +88,8 @@ final class TransactionSurvey {
         // No writer has used it, or none may.
       }
     }
-    entries.retainAll(entries());
+    lastEntries = entries();
+    entries.retainAll(lastEntries);
     orphans = entries.stream().filter(this::isOrphan).toList();
   }
 
@@ -100,9 +103,26 @@ final class TransactionSurvey {
   }
 
   private boolean isOpenUnderUnknownId(Entry entry) {
+    return entry.isOpen() && isOfUnknownId(entry);
+  }
+
+  private boolean isOfUnknownId(Entry entry) {
     long producerId = entry.producer().producerId();
-    return entry.isOpen()
-        && known.values().stream().noneMatch(each -> each.producerId() == producerId);
+    return known.values().stream().noneMatch(each -> each.producerId() == producerId);
+  }
+
+  ReplicasSeen.Holders holders() {
+    Set<Entry> others =
+        readable.keySet().stream()
+            .limit(1)
+            .flatMap(ledger -> lastEntries.stream().filter(each -> each.partition().equals(ledger)))
+            .filter(this::isOfUnknownId)
+            .collect(toSet());
+    return new ReplicasSeen.Holders(
+        inSync,
+        known.values().stream().mapToInt(TransactionDescription::coordinatorId).findAny(),
+        others,
+        others.stream().noneMatch(Entry::isOpen));
   }
 
   /** Whether a transaction is open that the coordinator does not know to be of these ids. */
@@ -123,6 +143,7 @@ final class TransactionSurvey {
       try {
         List<TopicPartitionInfo> existing = await(topics.get(each.topic())).partitions();
         if (each.partition() < existing.size()) {
+          inSync.put(each, existing.get(each.partition()).isr());
           Node leader = existing.get(each.partition()).leader();
           KafkaSettings entry =
               leader == null || leader.isEmpty()

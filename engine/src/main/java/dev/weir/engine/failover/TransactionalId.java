@@ -6,6 +6,8 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.DaemonThreads;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.probe.ProbeConnection;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -92,6 +95,9 @@ public final class TransactionalId implements FencedWriter.Id {
 
   /** How many connections had been lost when the last commit was found whole. */
   private volatile double wholeAfterDisconnects = -1;
+
+  /** Those who held that commit then. Null until it has been checked once. */
+  private volatile ReplicasSeen seenWhole;
 
   private volatile Answer answer;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -274,18 +280,27 @@ public final class TransactionalId implements FencedWriter.Id {
   private String ask() {
     long askedNs = System.nanoTime();
     TransactionSurvey survey = survey(partitions);
-    String id = survey.isSound() ? survey.latestId() : repair();
+    boolean isSound = survey.isSound();
+    String id = isSound ? survey.latestId() : repair();
     double disconnects = disconnects();
+    var seen = new ReplicasSeen(survey.holders(), System.nanoTime(), this::ping);
     if (disconnects > wholeAfterDisconnects) {
       synchronized (checking) {
         if (disconnects > wholeAfterDisconnects) {
-          completeLastCommit(survey, id);
+          if (!isSound || seenWhole == null || !seen.haveKeptAllSince(seenWhole)) {
+            completeLastCommit(survey, id);
+          }
           wholeAfterDisconnects = disconnects;
         }
       }
     }
+    seenWhole = seen;
     answer = new Answer(id, askedNs);
     return id;
+  }
+
+  private CompletableFuture<Optional<ProbeConnection>> ping(Node broker) {
+    return ProbeConnection.to(kafka, broker, Duration.ofMillis(TransactionSurvey.ANSWER_MS));
   }
 
   /** No connection outlives a power cut. */

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -21,10 +22,12 @@ import java.util.function.Function;
  */
 public final class ProbeClient implements AutoCloseable {
   private static final long IDLE_MS = 1000;
+  private static final AtomicLong LOOPS = new AtomicLong();
   private static final SharedClients.Kind<Loop> KIND =
       new SharedClients.Kind<>(Loop::new, Loop::stop);
 
   private static final class Loop {
+    final long id = LOOPS.incrementAndGet();
     final BrokerClient brokers;
     final Queue<Consumer<BrokerClient>> tasks = new ConcurrentLinkedQueue<>();
     volatile boolean isStopped;
@@ -63,6 +66,11 @@ public final class ProbeClient implements AutoCloseable {
 
   public ProbeClient(KafkaSettings kafka) {
     loop = kafka.sharedWithAllCopies().lease(KIND);
+  }
+
+  /** The same for all users at one time, and new if all had closed it meanwhile. */
+  long id() {
+    return loop.get().id;
   }
 
   /** For a retry that does not block. */
