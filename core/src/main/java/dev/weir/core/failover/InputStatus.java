@@ -14,16 +14,18 @@ import java.util.List;
  * @param transactionsCheckedToMs a time up to which every leader has said whether a producer uses
  *     transactions
  * @param hasTransactions whether any has said so, by then or since
+ * @param isReplicated whether each partition has a replica that could succeed its leader
  */
 public record InputStatus(
     int partitions,
     long replacedMs,
     List<InputGaps> gaps,
     long transactionsCheckedToMs,
-    boolean hasTransactions) {
+    boolean hasTransactions,
+    boolean isReplicated) {
 
   /** That of one topic which has lost nothing, and has no transactions. */
   public static InputStatus intact(int partitions) {
-    return new InputStatus(partitions, -1, List.of(InputGaps.NONE), Long.MAX_VALUE, false);
+    return new InputStatus(partitions, -1, List.of(InputGaps.NONE), Long.MAX_VALUE, false, false);
   }
 }

@@ -279,6 +279,7 @@ public final class MergerReplica {
     merger.inputWasReplaced(input.replacedMs(), input.partitions());
     merger.sourcesHave(input.gaps());
     merger.inputHas(input.partitions());
+    merger.inputIsReplicated(input.isReplicated());
     if (!publisher.keepsDraft()) {
       merger.transactionsAreCheckedTo(input.transactionsCheckedToMs());
     }

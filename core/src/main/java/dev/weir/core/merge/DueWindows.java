@@ -18,8 +18,8 @@ import java.util.stream.LongStream;
  * still sending what they owe.
  *
  * <p>If a partition's leader does not answer either, Kafka is most likely electing another. A
- * result would then have no upper bound, so the window waits for that election. Later windows of
- * the same outage do not. See journal/decisions/waiting-for-an-election.md.
+ * result would then have no upper bound, so the window waits for that election. Windows that end
+ * after that wait do not. See journal/decisions/waiting-for-an-election.md.
  */
 final class DueWindows {
 
@@ -44,8 +44,14 @@ final class DueWindows {
   /** The same wait for a window that is already late. */
   private static final long LATE_EDGES_WAIT_MS = 500;
 
-  /** How long after its cutoff a window waits for a leader. A tuned Kafka needs up to 4.4 s. */
-  private static final long LONGEST_ELECTION_MS = 5000;
+  /**
+   * How long after its cutoff a window waits for a new leader. A stock Kafka needs 9 s, and about 3
+   * more if its controller has died too.
+   */
+  private static final long LONGEST_ELECTION_MS = 15_000;
+
+  /** How long it waits for a reader or a leader that nobody will replace. */
+  private static final long LONGEST_STALL_MS = 5000;
 
   /**
    * Leaders are asked about the live window, and about this many of the oldest unpublished ones.
@@ -78,6 +84,11 @@ final class DueWindows {
   private long unansweredWindowMs = -1;
 
   private long electingWindowMs = -1;
+
+  /** The first that waited in the same outage. */
+  private long firstElectingMs = -1;
+
+  private boolean isInputReplicated;
   private long helpedWindowMs = -1;
 
   /** The last window that was not cut off, since its close is slow. See {@link CloseTimes}. */
@@ -117,6 +128,10 @@ final class DueWindows {
   /** Tells it that helpers are to read a window's end. */
   void awaitHelpers(long windowMs) {
     helpedWindowMs = windowMs;
+  }
+
+  void inputIsReplicated(boolean isReplicated) {
+    isInputReplicated = isReplicated;
   }
 
   /** See {@link CloseTimes#graceMs}. */
@@ -167,7 +182,7 @@ final class DueWindows {
         window.isClosed(windows.partitions) ? Math.max(window.heardMs, resumedMs) : progressMs;
     long quietMs = readToMs - Math.max(heardMs, schedule.cutoffMs(oldest));
     boolean isCounted = nowMs >= window.askedMs + LATE_EDGES_WAIT_MS;
-    long patienceMs = oldest == uncutWindowMs ? LONGEST_ELECTION_MS : Merger.PATIENCE_MS;
+    long patienceMs = oldest == uncutWindowMs ? LONGEST_STALL_MS : Merger.PATIENCE_MS;
     boolean isQuiet = quietMs > patienceMs && isCounted;
     boolean givesUp =
         waitsForAll
@@ -245,7 +260,9 @@ final class DueWindows {
               && windows.get(windowMs).askedMs <= countsFromMs(windowMs) + EDGES_WAIT_MS
               && nowMs - readToMs <= UNREAD_AT_CUTOFF_MS
               && windowMs == windows.ledger.settledBeforeMs();
-      electingWindowMs = waits ? windowMs : electingWindowMs;
+      firstElectingMs = waits ? windowMs : firstElectingMs;
+      boolean joins = isInputReplicated && firstElectingMs >= 0 && nowMs < electedByMs();
+      electingWindowMs = waits || joins ? windowMs : electingWindowMs;
       unansweredWindowMs = windowMs;
     }
     isLeftToBeWhole = nowMs > schedule.cutoffMs(windowMs) + EDGES_WAIT_MS;
@@ -253,9 +270,15 @@ final class DueWindows {
   }
 
   private boolean hasWaitedInVain(long windowMs, long nowMs) {
-    return windowMs == electingWindowMs
-        && nowMs >= schedule.cutoffMs(windowMs) + LONGEST_ELECTION_MS
+    return windowMs >= firstElectingMs
+        && windowMs <= electingWindowMs
+        && nowMs >= electedByMs()
         && lacksAnswer(windowMs);
+  }
+
+  private long electedByMs() {
+    return schedule.cutoffMs(firstElectingMs)
+        + (isInputReplicated ? LONGEST_ELECTION_MS : LONGEST_STALL_MS);
   }
 
   private boolean lacksAnswer(long windowMs) {

@@ -119,6 +119,11 @@ public final class Merger {
     windows.sourcesHave(found);
   }
 
+  /** Tells it whether Kafka can replace any of the input's leaders, which is worth waiting for. */
+  public void inputIsReplicated(boolean isReplicated) {
+    due.inputIsReplicated(isReplicated);
+  }
+
   /** Tells it that the input has transactions, though readers may have skipped all of them. */
   public void inputHasTransactions() {
     if (windows.ledger.outliers().emptyShare() == 0) {

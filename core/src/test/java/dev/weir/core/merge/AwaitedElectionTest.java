@@ -79,6 +79,39 @@ class AwaitedElectionTest {
   }
 
   @Test
+  void withReplicasTheWindowsOfAStockElectionAllWaitAndAreWhole() {
+    merger.inputIsReplicated(true);
+    long nextCutoffMs = SCHEDULE.cutoffMs(window(1));
+    assertThat(due(CUTOFF_MS)).isEmpty();
+    assertThat(due(CUTOFF_MS + 8000)).isEmpty();
+    read(1, 0);
+    assertThat(due(nextCutoffMs)).isEmpty();
+    assertThat(due(nextCutoffMs + 2000)).isEmpty();
+
+    for (int window = 0; window < 2; window++) {
+      read(window, 1);
+      assertThat(due(nextCutoffMs + 2000)).contains(window(window));
+      assertThat(merger.draft(window(window)).result().eventsMissing()).hasValue(0);
+      merger.settle(merger.ledgerWith(window(window)), nextCutoffMs + 2000);
+    }
+  }
+
+  @Test
+  void withReplicasAnOutageThatOutlastsAnyElectionDelaysNoLaterWindow() {
+    merger.inputIsReplicated(true);
+    assertThat(due(CUTOFF_MS)).isEmpty();
+    read(1, 0);
+    assertThat(due(SCHEDULE.cutoffMs(window(1)))).isEmpty();
+
+    for (int window = 0; window < 2; window++) {
+      assertThat(due(CUTOFF_MS + 15_000)).contains(window(window));
+      merger.settle(merger.ledgerWith(window(window)), CUTOFF_MS + 15_000);
+    }
+    read(2, 0);
+    assertThat(due(SCHEDULE.cutoffMs(window(2)))).contains(window(2));
+  }
+
+  @Test
   void aMergerThatIsSlowToReadItsOwnTopicDoesNotBlameTheInputsLeader() {
     assertThat(merger.due(CUTOFF_MS + 200, CUTOFF_MS - 200)).contains(window(0));
   }

@@ -73,6 +73,10 @@ public final class PartitionCountWatcher {
     return context.numbering().count(job, byTopic());
   }
 
+  boolean areReplicated() {
+    return bySource.stream().allMatch(TopicPartitionCount::isReplicated);
+  }
+
   TopicPartitionCount of(int source) {
     return bySource.get(source);
   }

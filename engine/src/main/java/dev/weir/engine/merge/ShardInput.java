@@ -62,7 +62,15 @@ final class ShardInput implements AutoCloseable {
     long checkedToMs = transactions.checkedToMs();
     boolean hasTransactions = transactions.hasSeenAny();
     return gaps()
-        .map(gaps -> new InputStatus(partitions, replacedMs, gaps, checkedToMs, hasTransactions));
+        .map(
+            gaps ->
+                new InputStatus(
+                    partitions,
+                    replacedMs,
+                    gaps,
+                    checkedToMs,
+                    hasTransactions,
+                    partitionCount.areReplicated()));
   }
 
   /** The ids of the input's topics at present. */

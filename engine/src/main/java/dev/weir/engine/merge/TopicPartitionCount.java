@@ -31,6 +31,7 @@ final class TopicPartitionCount {
   private final InputSettingsWatcher input;
   private String topicId;
   private int partitions;
+  private boolean isReplicated;
   private long replacedMs = -1;
   private long confirmedWindowMs = -1;
   private long askedWindowMs = -1;
@@ -116,6 +117,7 @@ final class TopicPartitionCount {
       replacedMs = Math.max(replacedMs, sinceMs);
     }
     partitions = Math.max(partitions, found.partitions().size());
+    isReplicated = found.partitions().stream().allMatch(each -> each.replicas().size() > 1);
     confirmedWindowMs = Math.max(confirmedWindowMs, windowMs);
   }
 
@@ -131,6 +133,11 @@ final class TopicPartitionCount {
 
   synchronized int partitions() {
     return partitions;
+  }
+
+  /** Whether each partition has more than one replica. */
+  synchronized boolean isReplicated() {
+    return isReplicated;
   }
 
   /** A time by which the topic had replaced an earlier one; negative if it is the job's first. */
