@@ -4,7 +4,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.probe.ProvenAdmin;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -12,8 +11,6 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that talks to Kafka. Use it as a picocli {@code @Mixin}. */
 public final class KafkaOptions {
-
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   @Option(
       names = "--bootstrap",
@@ -44,7 +41,7 @@ public final class KafkaOptions {
   public KafkaSettings connect() {
     KafkaSettings kafka = settings();
     try (Admin admin = ProvenAdmin.of(kafka)) {
-      kafka.liveBrokers(admin, PATIENCE);
+      kafka.liveBrokers(admin);
     } catch (TimeoutException e) {
       throw new SetupException(e.getMessage(), e);
     }

@@ -9,6 +9,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.ClientDnsLookup;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -21,6 +24,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -62,6 +66,10 @@ public final class KafkaSettings {
   private final SharedClients sharedWithAllCopies;
   private final SpareConnections spares;
   private final String bootstrap;
+
+  /** The user's addresses, which a copy's clients fall back on. */
+  private final String usualBootstrap;
+
   private final Map<String, Object> fromUser = new HashMap<>();
 
   public KafkaSettings(String bootstrap, Map<String, ?> fromUser) {
@@ -72,6 +80,7 @@ public final class KafkaSettings {
     spares = original == null ? new SpareConnections() : original.spares;
     sharedWithAllCopies = original == null ? shared : original.sharedWithAllCopies;
     this.bootstrap = bootstrap;
+    usualBootstrap = original == null ? bootstrap : original.usualBootstrap;
     this.fromUser.putAll(fromUser);
   }
 
@@ -94,7 +103,10 @@ public final class KafkaSettings {
     return fromUser.getOrDefault("client.rack", "").toString().strip();
   }
 
-  /** The same cluster, entered at other addresses. */
+  /**
+   * The same cluster, entered at other addresses. Those brokers may have died since they were
+   * chosen, so a producer or consumer that reaches none of them tries the usual ones too.
+   */
   public KafkaSettings at(String otherBootstrap) {
     return new KafkaSettings(otherBootstrap, fromUser, this);
   }
@@ -169,6 +181,11 @@ public final class KafkaSettings {
     }
   }
 
+  /** As {@link #liveBrokers(Admin, Duration)}, with time to get past two that are frozen. */
+  public List<Integer> liveBrokers(Admin admin) {
+    return liveBrokers(admin, Duration.ofMillis(3L * PATIENT_REQUEST_TIMEOUT_MS));
+  }
+
   /**
    * The ids of the live brokers.
    *
@@ -205,11 +222,26 @@ public final class KafkaSettings {
     Map<String, Object> settings = with(required);
     settings.putIfAbsent("max.in.flight.requests.per.connection", 1);
     fitDeliveryTimeout(settings);
-    if (settings.get("transactional.id") instanceof String id) {
-      return StockClients.patient(new LabellingProducer(settings, id));
+    KafkaProducer<byte[], byte[]> producer =
+        settings.get("transactional.id") instanceof String id
+            ? new LabellingProducer(settings, id)
+            : new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    addFallback(StockClients.metadataOf(StockClients.patient(producer)));
+    return producer;
+  }
+
+  private void addFallback(Metadata ofClient) {
+    if (!bootstrap.equals(usualBootstrap)) {
+      Object lookup = fromUser.getOrDefault("client.dns.lookup", ClientDnsLookup.USE_ALL_DNS_IPS);
+      try {
+        StockClients.fallBackOn(
+            ofClient,
+            ClientUtils.parseAndValidateAddresses(
+                List.of(usualBootstrap.strip().split("\\s*,\\s*")), lookup.toString()));
+      } catch (ConfigException noneResolves) {
+        // The addresses that it has may well do.
+      }
     }
-    return StockClients.patient(
-        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
   /** A shared producer for small records. It gives one up after 3 s, and may write it twice. */
@@ -242,8 +274,11 @@ public final class KafkaSettings {
   }
 
   private KafkaConsumer<byte[], byte[]> openConsumer(Map<String, ?> required) {
-    return new KafkaConsumer<>(
-        ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    var consumer =
+        new KafkaConsumer<>(
+            ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    addFallback(StockClients.metadataOf(consumer));
+    return consumer;
   }
 
   private Map<String, Object> ofConsumer(Map<String, ?> required) {

@@ -1,5 +1,6 @@
 package dev.weir.kafka;
 
+import dev.weir.kafka.connect.SlowRequestHooks;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.Producer;
@@ -28,7 +29,36 @@ public final class Transactions {
   /** For {@link #commitBy}: there is no deadline left to meet. */
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** A publisher's waits then end before its standby takes it for stuck. */
+  private static final int MOST_WAITS = 4;
+
   private Transactions() {}
+
+  /** Fences every earlier producer with the same id. */
+  public static void fence(Producer<?, ?> producer) {
+    await(producer, producer::initTransactions);
+  }
+
+  /**
+   * Waits again while the answer is only {@linkplain dev.weir.kafka.connect.SlowRequests slow}.
+   * Kafka's client then sends nothing anew, whereas a failure would cost a claim.
+   */
+  private static void await(Producer<?, ?> producer, Runnable request) {
+    for (int waits = 1; ; waits++) {
+      long kept = SlowRequestHooks.lastKept(producer);
+      double closed = KafkaSettings.connectionsClosed(producer.metrics());
+      try {
+        request.run();
+        return;
+      } catch (TimeoutException e) {
+        if (waits == MOST_WAITS
+            || SlowRequestHooks.lastKept(producer) == kept
+            || KafkaSettings.connectionsClosed(producer.metrics()) > closed) {
+          throw e;
+        }
+      }
+    }
+  }
 
   public static void commit(Producer<?, ?> producer) {
     end(producer, producer::commitTransaction);
@@ -73,7 +103,7 @@ public final class Transactions {
   /** The client gives up on an unanswered request only by closing its connection. */
   private static void end(Producer<?, ?> producer, Runnable request) {
     double closedBefore = KafkaSettings.connectionsClosed(producer.metrics());
-    request.run();
+    await(producer, request);
     if (KafkaSettings.connectionsClosed(producer.metrics()) > closedBefore) {
       throw new StrayRequestException();
     }

@@ -168,7 +168,7 @@ public final class FencedWriter implements AutoCloseable {
     }
     id.prepareToFence();
     hasAskedToFence = true;
-    producer.initTransactions();
+    Transactions.fence(producer);
     id.requireCurrent(producerId);
     holdsClaim = true;
   }

@@ -22,7 +22,6 @@ import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.table.FollowedTable;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,7 +138,7 @@ public final class JobArrival {
               .formatted(stragglers.size()));
     }
     int replicas = inputs.get(0).description().partitions().get(0).replicas().size();
-    var brokers = kafka.liveBrokers(admin, Duration.ofSeconds(15));
+    var brokers = kafka.liveBrokers(admin);
     var maintainer = new JobTopicMaintainer(kafka, admin, topics, brokers, replicas);
     List<TopicSpec> specs = specsOf(history);
     maintainer.ownership().requireOwn(specs); // A refusal must leave no mark.

@@ -25,7 +25,6 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.probe.ProvenAdmin;
 import dev.weir.query.JobFile;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -449,8 +448,7 @@ public final class JobChanger {
   private void createTopics(JobManifest next, Job job) {
     var results = await(admin.describeTopics(List.of(topics.results())).allTopicNames());
     int replicas = results.get(topics.results()).partitions().get(0).replicas().size();
-    new JobTopicMaintainer(
-            kafka, admin, topics, kafka.liveBrokers(admin, Duration.ofSeconds(3)), replicas)
+    new JobTopicMaintainer(kafka, admin, topics, kafka.liveBrokers(admin), replicas)
         .ensure(next, job);
   }
 

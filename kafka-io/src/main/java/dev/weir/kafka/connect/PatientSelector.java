@@ -254,6 +254,12 @@ public final class PatientSelector implements Selectable {
     slow = rule;
   }
 
+  /** As {@link SlowRequests#keptMs}. For any thread. */
+  long lastKeptMs() {
+    SlowRequests rule = slow;
+    return rule == null ? Long.MIN_VALUE : rule.keptMs();
+  }
+
   void returnsTo(SpareConnections spares) {
     home = spares;
   }

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.requests.ProduceRequest;
 
@@ -53,8 +54,20 @@ public final class SlowRequestHooks {
   private static void install(NetworkClient network, SlowRequests.Check check)
       throws ReflectiveOperationException {
     int timeoutMs = (Integer) partOf(network, "defaultRequestTimeoutMs");
+    var requests = new UnansweredRequests(network);
     ((PatientSelector) partOf(network, "selector"))
-        .judgeBy(new SlowRequests(new UnansweredRequests(network), check, timeoutMs));
+        .judgeBy(new SlowRequests(requests, check, timeoutMs, LateConnections.OF_THIS_PROCESS));
+  }
+
+  /** A mark that changes whenever a producer keeps a slow request. For any thread. */
+  public static long lastKept(Producer<?, ?> producer) {
+    try {
+      return producer instanceof KafkaProducer
+          ? ((PatientSelector) partOf(producer, "sender", "client", "selector")).lastKeptMs()
+          : Long.MIN_VALUE;
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
   }
 
   /** A producer tells brokers to time a write out when it would itself. This gives them longer. */

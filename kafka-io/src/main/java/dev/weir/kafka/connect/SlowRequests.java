@@ -16,7 +16,8 @@ import org.apache.kafka.common.TopicPartition;
  * <ul>
  *   <li>its broker sends this process anything at all, on any connection,
  *   <li>no other broker says that it has been replaced, and
- *   <li>its own connection has not been quiet for very long.
+ *   <li>its own connection has not been quiet for very long, or for a few seconds if no other of
+ *       this process has been late meanwhile.
  * </ul>
  *
  * <p>Both waits double each time that they prove too short, so resends are few whatever the fault.
@@ -28,6 +29,9 @@ public final class SlowRequests {
 
   /** How long a live broker's connection may bring nothing, as when a firewall has dropped it. */
   static final long QUIET_CONNECTION_MS = 15_000;
+
+  /** The same while all others are prompt, so that Kafka is not slow. */
+  static final long QUIET_ALONE_MS = 4000;
 
   static final int MOST_DOUBLINGS = 3;
 
@@ -87,9 +91,13 @@ public final class SlowRequests {
   private final InFlight requests;
   private final Check check;
   private final long timeoutMs;
+  private final LateConnections late;
   private final Map<String, Suspect> suspects = new HashMap<>();
 
-  SlowRequests(InFlight requests, Check check, long timeoutMs) {
+  private volatile long keptMs = Long.MIN_VALUE;
+
+  SlowRequests(InFlight requests, Check check, long timeoutMs, LateConnections late) {
+    this.late = late;
     this.requests = requests;
     this.check = check;
     this.timeoutMs = timeoutMs;
@@ -122,15 +130,23 @@ public final class SlowRequests {
     if (nowMs - suspect.givenUpMs > FORGETS_AFTER_MS + connection.quietMs) {
       suspect.doublings = 0;
     }
+    boolean isAlone = late.note(suspect, nowMs) < nowMs - connection.quietMs;
     if (check.isReplaced(node, written)) {
       return;
     }
+    long mostQuietMs = isAlone ? QUIET_ALONE_MS : QUIET_CONNECTION_MS;
     suspect.isGivenUp =
         connection.silentMs > timeoutMs << suspect.doublings
-            || connection.quietMs > QUIET_CONNECTION_MS << suspect.doublings;
+            || connection.quietMs > mostQuietMs << suspect.doublings;
     if (!suspect.isGivenUp) {
       requests.keepFor(node, KEPT_FOR_MS);
+      keptMs = nowMs;
     }
+  }
+
+  /** When it last kept a request. For any thread. */
+  long keptMs() {
+    return keptMs;
   }
 
   /** The client has dropped a connection that owed it an answer. */

@@ -7,11 +7,13 @@ import static dev.weir.kafka.connect.PrivateFields.wrongVersion;
 import dev.weir.kafka.commit.CommittedFetches;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
@@ -84,16 +86,33 @@ public final class StockClients {
     }
   }
 
-  /** What a producer believes of a topic. Its own method blocks if it has forgotten that. */
-  public static List<PartitionInfo> knownPartitions(Producer<?, ?> producer, String topic) {
-    if (!(producer instanceof KafkaProducer)) {
-      return producer.partitionsFor(topic);
-    }
+  /** The same for a producer. */
+  public static Metadata metadataOf(KafkaProducer<?, ?> producer) {
     try {
-      return ((Metadata) partOf(producer, "metadata")).fetch().partitionsForTopic(topic);
+      return (Metadata) partOf(producer, "metadata");
     } catch (ReflectiveOperationException e) {
       throw wrongVersion(e);
     }
+  }
+
+  /** Adds to the addresses that a client starts from again once it can reach no known broker. */
+  public static void fallBackOn(Metadata client, List<InetSocketAddress> addresses) {
+    try {
+      Field all = field(Metadata.class, "bootstrapAddresses");
+      synchronized (client) {
+        var own = ((List<?>) all.get(client)).stream();
+        all.set(client, Stream.concat(own, addresses.stream()).distinct().toList());
+      }
+    } catch (ReflectiveOperationException e) {
+      throw wrongVersion(e);
+    }
+  }
+
+  /** What a producer believes of a topic. Its own method blocks if it has forgotten that. */
+  public static List<PartitionInfo> knownPartitions(Producer<?, ?> producer, String topic) {
+    return producer instanceof KafkaProducer<?, ?> stock
+        ? metadataOf(stock).fetch().partitionsForTopic(topic)
+        : producer.partitionsFor(topic);
   }
 
   /** Has a producer send nothing on a new connection, not even a retry, until a condition holds. */

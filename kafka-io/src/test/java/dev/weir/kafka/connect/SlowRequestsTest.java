@@ -15,7 +15,9 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
   private static final long FOR_EVER_MS = 600_000;
   private static final LongUnaryOperator NEVER = LongUnaryOperator.identity();
 
-  private final SlowRequests rule = new SlowRequests(this, this, TIMEOUT_MS);
+  private final LateConnections late = new LateConnections();
+  private final SlowRequests rule = new SlowRequests(this, this, TIMEOUT_MS, late);
+  private boolean areOthersLate = true;
   private long nowMs = 1_000_000;
   private long sentMs;
   private long keptUntilMs;
@@ -26,6 +28,15 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
   @Test
   void aWriteIsKeptWhileItsBrokerAnswersOthersAndStillLeads() {
     assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(15_000L, 15_300L);
+  }
+
+  @Test
+  void aConnectionThatAloneBringsNothingIsSoonGivenUpButLaterEachTime() {
+    areOthersLate = false;
+
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(4000L, 4300L);
+    assertThat(givenUpAfterMs(NEVER, anyMs -> 0)).isBetween(8000L, 8300L);
+    assertThat(givenUpAfterMs(anyMs -> 0, anyMs -> 0)).isEqualTo(FOR_EVER_MS);
   }
 
   @Test
@@ -83,6 +94,9 @@ class SlowRequestsTest implements SlowRequests.InFlight, SlowRequests.Check {
     while (nowMs <= keptUntilMs && nowMs - sentMs < FOR_EVER_MS) {
       nowMs += STEP_MS;
       long waitedMs = nowMs - sentMs;
+      if (areOthersLate) {
+        late.note("another connection", nowMs);
+      }
       rule.look(
           new SlowRequests.Waiting(
               NODE, quietMs.applyAsLong(waitedMs), silentMs.applyAsLong(waitedMs)),

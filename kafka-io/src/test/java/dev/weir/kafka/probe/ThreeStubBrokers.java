@@ -153,6 +153,8 @@ public abstract class ThreeStubBrokers {
     volatile long watermark = 10;
     volatile Runnable beforeDescribing = () -> {};
     volatile Runnable beforeListing = () -> {};
+    volatile Runnable beforeFencing = () -> {};
+    volatile Runnable beforeNamingBrokers = () -> {};
 
     Broker(int id) throws IOException {
       node = new Node(id, server.getInetAddress().getHostAddress(), server.getLocalPort());
@@ -177,6 +179,7 @@ public abstract class ThreeStubBrokers {
         return new FindCoordinatorResponseData().setCoordinators(List.of(named));
       }
       if (request instanceof InitProducerIdRequestData) {
+        beforeFencing.run();
         return new InitProducerIdResponseData().setProducerId(1).setErrorCode(coordinatorError());
       }
       if (request instanceof AddOffsetsToTxnRequestData) {
@@ -194,7 +197,11 @@ public abstract class ThreeStubBrokers {
         return page(asked);
       }
       if (request instanceof DescribeClusterRequestData) {
-        return new DescribeClusterResponseData();
+        beforeNamingBrokers.run();
+        var told = new DescribeClusterResponseData();
+        var own = new DescribeClusterResponseData.DescribeClusterBroker().setBrokerId(node.id());
+        told.brokers().add(own.setHost(node.host()).setPort(node.port()));
+        return told;
       }
       if (request instanceof DescribeConfigsRequestData) {
         return settings();
