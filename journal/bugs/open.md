@@ -61,8 +61,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
 | K-28 | Every start parses every version |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
-| K-36 | A broker's death made three windows of five late. Since slow requests are kept, [single runs at peak were worse](../runs/after-a-slowdown.md), for a cause that is not traced |
-| SLOW-1 | One connection that is dropped in silence [is kept for 15 s](../decisions/slow-requests.md). A claim or commit that waits over 5 s still fails |
+| K-36 | With stock timeouts, [Kafka's own stalls](../runs/a-dead-broker.md) at a broker's death and at its return make up to three windows late |
 | K-44 | `regions=all` is stale with very many groups |
 | K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md) |
 | K-21 | All roles share one principal |

@@ -18,7 +18,7 @@ A write is appended a second time, and a fetch starts from its first byte. So 15
 
 1. the broker has sent this process nothing for the usual timeout. So a frozen broker or a dead link is left as soon as before;
 2. another broker no longer lists it, or names a newer leader of a partition in the request;
-3. this one connection has brought nothing for 15 s.
+3. this one connection has brought nothing for 15 s, or [for 4 s while no other is late](../bugs/kafka/slow-commit-given-up.md).
 
 The waits of 1 and 3 double, up to three times, whenever they run out. With no evidence either way, the old behaviour stands.
 
@@ -30,7 +30,7 @@ Each shard's heartbeats have one too, so that all shards' partials lose a silent
 
 **Costs.**
 
-- A connection that a firewall drops in silence, while the broker's others work, is given up after 15 s and not 1.5 s.
+- A connection that a firewall drops in silence, while the broker's others work, is given up after 4 to 15 s and not 1.5 s.
 - A replica has three more clients: for heartbeats, for the ledger, and for plans once it leads.
 - A client with a late answer asks two small questions twice a second.
 - More of Kafka's private fields are used. If a new client renames one, no producer can be made, and every test says so.

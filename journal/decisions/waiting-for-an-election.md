@@ -14,6 +14,7 @@ On real processes at peak load, three things made a broker's fault dearer than K
 
 1. **A window waits for an election** (`7553edcf`, `cdb98813`), if at its cutoff neither a reader nor a leader has given some partition's end. It then waits to be whole, or gives up after 5 s without an answer.
    Only the first window of an outage waits. Nor does a merger that asked late, or whose own heartbeats are slow to come back.
+   With replicas the wait is [now 15 s](../bugs/kafka/stock-election-outlasts-the-wait.md).
 2. **A standby fences only a leader that is silent or idle** (`23405bb1`). A heartbeat says whether its sender is at work. After 30 s of work without a result it no longer says so.
 3. **A window that has just missed its deadline goes first** (`ced17828`), in the first half of the next. It gets what the live window can spare, and at least a tenth of a window, which the trickle came to.
 
@@ -51,7 +52,7 @@ In the simulator, with a stall of 3.5 s, it took two cases from 2.7 and 4.3 s to
 ## What is left
 
 - **The claim is now the longest step,** at 2 to 3 s after an election and up to 7.6 s. In the one that was traced, nearly all was the search for a commit torn by a power cut, which follows any lost connection.
-  It opens a stock consumer for each partition, in turn. It could use one client, or be skipped while some replica has stayed connected.
+  It opens a stock consumer for each partition, in turn. It is [now skipped](ruling-out-a-power-cut.md) while some replica has stayed connected.
 - A shard that has counted what is missing still publishes at 1.8 to 2.2 s, both late and incomplete. It should wait if its write cannot be on time.
 - Behind a starved broker, a request that times out costs a new claim. The writer could stay patient for a while.
 - After a zone was lost, the dead reader's part of the late window came only once the group had moved its partitions.

@@ -64,6 +64,10 @@ public final class ClusterSettingsRules {
               5000,
               "A follower that is cut off holds up every write for at least this long."),
           new Ceiling(
+              "replica.fetch.backoff.ms",
+              100,
+              "When a broker takes its partitions back, their writes can stall once or twice for this long."),
+          new Ceiling(
               "request.timeout.ms",
               1500,
               "A commit waits this long on a frozen broker before it turns to the new leader."));

@@ -34,6 +34,13 @@ class ClusterSettingsRulesTest {
   }
 
   @Test
+  void followersThatAreSlowToFindAReturningLeaderAreNamed() {
+    assertThat(diagnose(3, Map.of("replica.fetch.backoff.ms", "1000"), 3, Map.of()))
+        .extracting(DoctorFinding::fix)
+        .containsExactly("set replica.fetch.backoff.ms=100 in server.properties");
+  }
+
+  @Test
   void whatStopsWeirComesBeforeWhatLosesDataAndWhatCostsTime() {
     Map<String, String> topic =
         Map.of("message.timestamp.type", "CreateTime", "min.insync.replicas", "1");
