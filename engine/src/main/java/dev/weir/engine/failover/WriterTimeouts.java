@@ -21,8 +21,8 @@ public record WriterTimeouts(
   public static final WriterTimeouts OF_RESULTS =
       new WriterTimeouts(15_000, 10_000, 5000, OptionalInt.empty());
 
-  /** For the few small records that users read, whichever codecs their clients have. */
-  public static final WriterTimeouts OF_NOTICES = OF_RESULTS.compressed("none");
+  /** Alerts are few and small, and users read them with whichever codecs their clients have. */
+  public static final WriterTimeouts OF_ALERTS = OF_RESULTS.compressed("none");
 
   /** Publishers wait for a change's transaction, so one that is abandoned must not last long. */
   public static final WriterTimeouts OF_CHANGES =

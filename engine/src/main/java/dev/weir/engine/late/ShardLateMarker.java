@@ -61,7 +61,7 @@ final class ShardLateMarker {
             context.topics(),
             context.manifest().coordinators(),
             partition.partition());
-    writer = new FencedWriter(context.kafka().patient(), id, () -> WriterTimeouts.OF_NOTICES);
+    writer = new FencedWriter(context.kafka().patient(), id, () -> WriterTimeouts.OF_RESULTS);
   }
 
   /**

@@ -88,7 +88,7 @@ final class AlertWriter implements RetryingThread.Work {
                 kafka,
                 new TransactionalId(
                     kafka, admin, topics.alertTransactionalId(), List.of(partition)),
-                () -> WriterTimeouts.OF_NOTICES)) {
+                () -> WriterTimeouts.OF_ALERTS)) {
       long end = reader.end(partition);
       reader.begin(List.of(partition), any -> position > end ? 0 : position);
       reader.stepTo(partition, end, sink);
