@@ -293,7 +293,7 @@ public final class Merger {
    * @param readToMs every partial that was saved before this time has been accepted
    */
   public Optional<Long> due(long nowMs, long readToMs) {
-    return due.next(nowMs, readToMs);
+    return due.next(nowMs, readToMs, hasLongWindows());
   }
 
   /**
@@ -371,6 +371,11 @@ public final class Merger {
   /** How many strata its windows have beyond those that it studies one by one. */
   public int tailStrata() {
     return running.tailStrata();
+  }
+
+  /** How many partials drafts have thrown away the sums of, since the last call. */
+  public int takeAddedInVain() {
+    return running.takeAddedInVain();
   }
 
   /** Whether its windows have so many groups that a close is short of CPU. */

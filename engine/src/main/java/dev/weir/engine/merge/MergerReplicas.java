@@ -78,10 +78,13 @@ public final class MergerReplicas implements AutoCloseable {
   /**
    * Makes these the node's shards. Each comes with the nodes that merge it, the senior first. It is
    * the preferred leader of some.
+   *
+   * @param kept those that go on for now, even if they are not among them
    */
-  public synchronized void take(Map<Integer, List<String>> shards, List<Integer> leads) {
+  public synchronized void take(
+      Map<Integer, List<String>> shards, List<Integer> leads, List<Integer> kept) {
     for (int shard : shards()) {
-      if (!shards.containsKey(shard)) {
+      if (!shards.containsKey(shard) && !kept.contains(shard)) {
         running.remove(shard).workers().forEach(WorkerThread::stop);
       }
     }
@@ -100,8 +103,8 @@ public final class MergerReplicas implements AutoCloseable {
             var settings = new Merger.Settings(shard, context.exact(), room, forPartials);
             running.put(shard, start(settings, nodes));
           }
-          running.get(shard).replica().isPreferred(leads.contains(shard));
         });
+    running.forEach((shard, its) -> its.replica().isPreferred(leads.contains(shard)));
     if (isWarm) {
       becomeWarm();
     }
@@ -115,7 +118,10 @@ public final class MergerReplicas implements AutoCloseable {
         () -> running.values().stream().mapToLong(each -> each.replica().tailStrata()).sum();
     return QuietCollector.serialHeap()
         .<WorkerThread.Task>map(heap -> new QuietCollector(heap, schedule, clock))
-        .or(() -> HeapGrower.g1Heap().map(heap -> new HeapGrower(heap, schedule, clock, strata)));
+        .or(
+            () ->
+                HeapGrower.g1Heap()
+                    .map(heap -> new HeapGrower(heap, schedule, clock, strata, this::isClosing)));
   }
 
   /** How many strata a merger may hold in so much of the heap. */

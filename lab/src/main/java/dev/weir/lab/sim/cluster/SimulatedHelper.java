@@ -48,7 +48,7 @@ final class SimulatedHelper {
 
   /** Does a step's reading and writing. */
   void step(long nowMs, Set<Integer> shards) {
-    if (node.machine().reads()) {
+    if (node.machine().reads() && node.isAvailable()) {
       report(nowMs);
     }
     follow(nowMs);
@@ -106,7 +106,10 @@ final class SimulatedHelper {
 
   private void tellReader(long nowMs) {
     node.readerThread()
-        .help(new Reader.Help(held.tasks(), held.rescued(), held.clusterHasRoom()), nowMs);
+        .help(
+            new Reader.Help(
+                held.tasks(), held.rescued(), held.clusterHasRoom(), held.skippedWindowMs()),
+            nowMs);
   }
 
   private void plan(Set<Integer> shards, long nowMs) {
