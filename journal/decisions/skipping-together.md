@@ -23,3 +23,19 @@ At 0.97 the first skip itself comes late, or nothing is skipped and the window i
 | End early whenever the cluster has no room | A slow broker takes the room away for two minutes, and windows that could be exact would skip |
 | End early if the last window skipped | Each skip would then cause the next |
 | Hear of it from the mergers | A partial may be sent 4 s after its first skip |
+
+## Ending sooner still
+
+On many machines, readers that skipped were done after 0.4 to 0.7 s, and readers of exact windows after 0.07 s as a median. A trace of one reader showed two causes.
+It aimed at 0.23 s. It then spent 0.1 s more on a round that only proved each partition's end, since it fetched a whole turn of the next window and read it. A reader that samples its decodes never did that.
+
+So in such a window a reader aims at 0.08 s, fetches one batch past the end, and leaves that batch unread until the window is sent. In the study above:
+
+| CPU needed | Mean odds | Median, ms | Latest, ms |
+|---|--:|--:|--:|
+| 0.97 | 0.16, 0.21 | 2,150, 1,970 | 2,530, 2,220 |
+| 1.03 | 0.41, 0.53 | 1,720, 1,630 | 1,850, 1,640 |
+| 1.12 | 0.68, 0.76 | 1,700, 1,580 | 1,790, 1,600 |
+
+**That buys 0.1 to 0.2 s with bounds that are 6 to 15% wider.** With two readers at 1.15, the shorter fetch alone gained 30 ms, the aim 50 more, and an aim of 0 another 40, for 3% more variance each time.
+A real reader with a third of a core and 50 partitions was done after 310 to 385 ms, in one run that had no control. Another run was lost to a broker that lacked CPU.

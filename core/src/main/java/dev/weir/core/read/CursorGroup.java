@@ -435,7 +435,7 @@ public final class CursorGroup {
    */
   private boolean waitsAtClose(PartitionCursor cursor, EventBatch batch, long nowMs) {
     return batch.timestampMs() >= cursor.windowEndMs()
-        && !decodesAll()
+        && (!decodesAll() || shedder.mustBeEarly(cursor))
         && !cursor.timeShare.isPaced()
         && batch.isSound()
         && batch.baseOffset() == cursor.position()

@@ -49,6 +49,9 @@ final class LoadShedder {
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
   private static final double USUAL_LAG = 0.33;
 
+  /** The same for one that {@link #mustBeEarly}. Less than this only thins its last ranges. */
+  private static final double LAG_IF_EARLY = 0.12;
+
   /**
    * The fewest record batches that a turn reads, since each turn also fetches about a batch and a
    * half that it does not use.
@@ -390,6 +393,9 @@ final class LoadShedder {
       // To close a window takes two: its own last, and the next window's first.
       long least = cursor.knowsWindowEnd() ? 1 + (long) cursor.growth.batchOffsets() : 1;
       long length = isStale || skips ? least : 1 + (long) quota;
+      if (mustBeEarly(cursor) && cursor.knowsWindowEnd()) {
+        length = Math.min(length, passable + least);
+      }
       return new Turn(length, length);
     }
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
@@ -492,7 +498,7 @@ final class LoadShedder {
    * Whether reading on could only make a cursor's window late. Once one reader has skipped, no row
    * will be exact, and a slow close is slower still. See journal/decisions/skipping-together.md.
    */
-  private boolean mustBeEarly(PartitionCursor cursor) {
+  boolean mustBeEarly(PartitionCursor cursor) {
     return cursor.windowMs() == extrapolatedWindowMs
         && cursor.isOwn()
         && throughput.isLongTailed()
@@ -676,7 +682,8 @@ final class LoadShedder {
       // Back from a pause, it must not end the window with a thinner sample than its rescuer's.
       dueMs = (double) helpTimes.dueMs(cursor.windowMs());
     } else {
-      double allowedMs = (skips ? USUAL_LAG : 1) * (double) schedule.readerLagMs();
+      double shareIfSkipping = mustBeEarly(cursor) ? LAG_IF_EARLY : USUAL_LAG;
+      double allowedMs = (skips ? shareIfSkipping : 1) * (double) schedule.readerLagMs();
       dueMs = (double) cursor.windowEndMs() + allowedMs;
     }
     if (skips && throughput.isLongTailed()) {
