@@ -1,7 +1,9 @@
 package dev.weir.core.read;
 
 import dev.weir.core.job.DeadlineSchedule;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 
@@ -58,7 +60,7 @@ final class LateWindows {
       return false;
     }
     double workMs = behind.stream().mapToDouble(PartitionCursor::leftOfWindow).sum() / speed;
-    double liveWorkMs = live.cursors().stream().mapToDouble(c -> c.leftOf(liveMs)).sum() / speed;
+    double liveWorkMs = leftOfLiveWindow(live, behind, liveMs) / speed;
     double leftMs = (double) (schedule.endMs(liveMs) + schedule.readerLagMs() - nowMs);
     double lengthMs = (double) schedule.windowLengthMs();
     if (workMs + liveWorkMs <= SURE_SHARE * leftMs
@@ -68,6 +70,23 @@ final class LateWindows {
     boolean isEarly = nowMs < liveMs + schedule.windowLengthMs() / 2;
     spareMs = isEarly ? SURE_SHARE * leftMs - liveWorkMs : spareMs;
     return isEarly;
+  }
+
+  /**
+   * A live cursor that is kept waiting hears nothing of its partition's growth, and a new one has
+   * never heard any. So it goes by what the late cursor of the same partition hears.
+   */
+  private double leftOfLiveWindow(CursorGroup live, List<PartitionCursor> behind, long liveMs) {
+    Map<Integer, Double> perMs = new HashMap<>();
+    behind.forEach(c -> perMs.merge(c.partition(), c.eventsPerSecond() / 1e3, Math::max));
+    double left = 0;
+    for (PartitionCursor cursor : live.cursors()) {
+      boolean isAtIt = cursor.isOwn() && cursor.windowMs() == liveMs;
+      long unreadMs = isAtIt ? schedule.endMs(liveMs) - Math.max(liveMs, cursor.readToMs()) : 0;
+      double byRate = perMs.getOrDefault(cursor.partition(), 0.0) * (double) unreadMs;
+      left += Math.max(cursor.leftOf(liveMs), byRate);
+    }
+    return left;
   }
 
   /**

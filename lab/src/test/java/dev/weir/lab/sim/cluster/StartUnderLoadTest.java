@@ -36,6 +36,15 @@ class StartUnderLoadTest {
     assertWholeAndOnTime(0, startedAt(4000));
   }
 
+  /** Busy readers have no time for both windows, and must know that before they read the second. */
+  @Test
+  void aFirstWindowThatIsLateAlreadyLeavesTheSecondItsTime() {
+    SimulatedCluster cluster = startedAt(9000, 3 * RATE);
+
+    assertWholeAndOnTime(1, cluster);
+    assertThat(cluster.witness().intake(0).delayMs()).isLessThan(SimulatedJobs.WINDOW_MS / 2);
+  }
+
   private static void assertWholeAndOnTime(int window, SimulatedCluster cluster) {
     cluster.runUntil((window + 1) * SimulatedJobs.WINDOW_MS + 2000);
     Intake intake = cluster.witness().intake(window);
@@ -46,8 +55,12 @@ class StartUnderLoadTest {
   }
 
   private static SimulatedCluster startedAt(long startMs) {
+    return startedAt(startMs, RATE);
+  }
+
+  private static SimulatedCluster startedAt(long startMs, int rate) {
     var costs = new CpuCosts(20_000, 380_000, 0, 400, 4, 10_000);
-    var load = new BaseLoad(RATE, 1, 1, 5 * READERS);
+    var load = new BaseLoad(rate, 1, 1, 5 * READERS);
     var traffic = new Traffic(load, BurstSchedule.NONE, Set.of(Scenario.NO_KEYS), 1);
     var producers = new PackedBatchGenerator(traffic);
     var cluster =
