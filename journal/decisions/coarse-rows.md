@@ -24,3 +24,25 @@ The share of spend within ±1% did not move by more than 0.001 in any of these.
 
 **Method.** One real reader of one core read 100 partitions of the large load at 2M events/s, for 24 shards. A throwaway program gave three shards' mergers copies of its partials, from four windows, as those of 12 or 24 readers.
 So a shard had 71,000 rows, but fewer groups of one event than at full size. No time at full size was measured for this entry.
+
+## Where a shard's close goes
+
+The same program, warm, on JDK 25 with a node's compiler settings. These are ms of one thread's CPU for one shard, on a crowded machine.
+
+| Step | 40 readers, exact | 12 that skip 40% | 12 that skip 63%, with 1,200 partitions' ranges of 0.2 s |
+|---|--:|--:|--:|
+| Adding partials before the end | 66 | 53 | 49 |
+| Adding the last ones | 15 | 10 | 22 |
+| The draft | 15 | 50 | 66, and now 59 |
+| Writing rows | 18 | 48, and now 40 | 39, with rounding |
+| Rows; MB of partials | 51,000; 16 | 71,000; 20 | 59,000; 15 |
+
+A draft is about two fifths the head's blocks, a third the tail, and the rest spread thin. Laying out the ranges was a seventh, and now makes no object for a range (`SampledBlockLayout`), with the same results.
+So with three shards on two cores, skipping costs about 0.15 s of CPU. On many machines with a third of the load, a shard's write took 0.45 s against 0.28 for an exact one, and its merger was mostly idle then. **So bytes came first.**
+Ordering rows by their estimated counts, and not those read, saved 1 to 3 more bytes, and was left out.
+
+## Why 12% skipped was hardly better than 61% (K-34)
+
+That is no fault of the bounds. A group meets ±1% once it has about 38,000·a·(1 + c²) events, where a is the mean odds of a skip and c is its prices' coefficient of variation. Under Zipf's law, each tenfold of that threshold costs only about 16 points of spend.
+And readers that skip at all [keep under 0.55](when-to-skip.md), so 12% skipped has mean odds near 0.4, against 1.6 or more for 61%. That is ten points, by calculation, where six were seen.
+With real partials, 41% of spend was within ±1% when a quarter of the readers skipped half, and 35% when all skipped 40%.

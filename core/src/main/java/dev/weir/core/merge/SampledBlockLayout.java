@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Arranges a window's sampled ranges into series of blocks, each with a {@link
@@ -27,57 +29,89 @@ final class SampledBlockLayout {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   /**
-   * One block of one partial.
-   *
-   * @param slots where its slot is to be noted, by the block's number
-   * @param position orders the partials of a series
-   * @param hash is the same in every shard
+   * One partial's blocks in one series, by their numbers. A window has some 50,000 ranges, and each
+   * shard lays them out during its close, so neither a range nor a block is an object.
    */
-  @SuppressWarnings("ArrayRecordComponent") // Shared, to be filled in.
-  private record Entry(
-      int[] slots, int number, long position, long hash, BlockVarianceEstimator.Block block) {}
+  private static final class Part {
+    /** Orders the partials of a series. */
+    final long position;
+
+    /** Of the partial. It is the same in every shard. */
+    final long hash;
+
+    /** {@link #NONE} for a block that has no range here. */
+    final int[] slots;
+
+    // As in a BlockVarianceEstimator.Block.
+    final double[] skipped;
+    final double[] weightedOdds;
+
+    Part(long position, long hash, int blocks) {
+      this.position = position;
+      this.hash = hash;
+      slots = new int[blocks];
+      Arrays.fill(slots, NONE);
+      skipped = new double[blocks];
+      weightedOdds = new double[blocks];
+    }
+
+    void add(SampledRange range) {
+      var its = BlockVarianceEstimator.Block.ofRange(range.read(), range.skipped());
+      slots[range.block()] = 0; // Its series gives it the real one.
+      skipped[range.block()] += its.skipped();
+      weightedOdds[range.block()] += its.weightedOdds();
+    }
+
+    IntStream numbers() {
+      return IntStream.range(0, slots.length).filter(number -> slots[number] != NONE);
+    }
+
+    Stream<BlockVarianceEstimator.Block> blocks() {
+      return numbers().mapToObj(n -> new BlockVarianceEstimator.Block(skipped[n], weightedOdds[n]));
+    }
+  }
 
   /** A series of blocks. Its estimator is made only if some group needs it. */
   private static final class Series {
     /** {@link #NONE} for a reader's. */
     final int partition;
 
-    final List<Entry> entries;
+    final List<Part> parts;
     final int firstSlot;
+    final int endSlot;
     final double skipped;
     final double exposure;
     BlockVarianceEstimator estimator;
 
-    Series(int partition, List<Entry> entries, int firstSlot) {
+    Series(int partition, List<Part> parts, int firstSlot) {
       this.partition = partition;
-      this.entries = entries;
+      this.parts = parts;
       this.firstSlot = firstSlot;
-      entries.sort((one, other) -> Long.compare(one.position(), other.position()));
-      var all = new BlockVarianceEstimator.Block(0, 0);
-      for (int i = 0; i < entries.size(); i++) {
-        Entry entry = entries.get(i);
-        entry.slots()[entry.number()] = firstSlot + i;
-        all = all.plus(entry.block());
+      parts.sort((one, other) -> Long.compare(one.position, other.position));
+      int slot = firstSlot;
+      double allSkipped = 0;
+      double allOdds = 0;
+      for (Part part : parts) {
+        for (int number = 0; number < part.slots.length; number++) {
+          part.slots[number] = part.slots[number] == NONE ? NONE : slot++;
+          allSkipped += part.skipped[number];
+          allOdds += part.weightedOdds[number];
+        }
       }
-      skipped = all.skipped();
-      exposure = all.exposure();
-    }
-
-    int endSlot() {
-      return firstSlot + entries.size();
+      endSlot = slot;
+      skipped = allSkipped;
+      exposure = new BlockVarianceEstimator.Block(allSkipped, allOdds).exposure();
     }
   }
-
-  /** Where one partial's ranges in one partition go. */
-  @SuppressWarnings("ArrayRecordComponent") // As in an entry.
-  private record Target(int[] slots, long position, List<Entry> entries) {}
 
   private final List<Series> series = new ArrayList<>();
   private final Map<Integer, Integer> seriesOfPartition = new HashMap<>();
 
   // Indexed by the partial's position in the window's sums.
   private final int[][] readerSlots;
-  private final List<Map<Integer, Target>> targets = new ArrayList<>();
+  
+  /** By the same, and then by partition. Null where the partial has no range. */
+  private final Part[][] partitionParts;
 
   private final int[] owners;
   private final double exposure;
@@ -87,57 +121,55 @@ final class SampledBlockLayout {
   SampledBlockLayout(List<Partial> partials, boolean areKeysHashed) {
     this.areKeysHashed = areKeysHashed;
     readerSlots = new int[partials.size()][];
-    Map<Long, List<Entry>> byReader = new TreeMap<>();
-    Map<Integer, List<Entry>> byPartition = new TreeMap<>();
+    partitionParts = new Part[partials.size()][];
+    Map<Long, List<Part>> byReader = new TreeMap<>();
+    Map<Integer, List<Part>> byPartition = new TreeMap<>();
     for (int place = 0; place < partials.size(); place++) {
-      targets.add(new HashMap<>());
       enter(partials.get(place), place, byReader, byPartition);
     }
-    usualLength = meanLength(byReader.values().stream().flatMap(List::stream).toList());
-    byReader.values().forEach(entries -> addSeries(entries, NONE));
+    usualLength = BlockVarianceEstimator.meanLength(blocksOf(byReader.values().stream().flatMap(List::stream).toList()));
+    byReader.values().forEach(parts -> addSeries(parts, NONE));
     exposure =
         series.stream().mapToDouble(each -> each.exposure * each.skipped).sum()
             / series.stream().mapToDouble(each -> each.skipped).sum();
-    byPartition.forEach((partition, entries) -> addSeries(entries, partition));
+    byPartition.forEach((partition, parts) -> addSeries(parts, partition));
     owners = new int[slots()];
     for (int number = 0; number < series.size(); number++) {
-      Arrays.fill(owners, series.get(number).firstSlot, series.get(number).endSlot(), number);
+      Arrays.fill(owners, series.get(number).firstSlot, series.get(number).endSlot, number);
     }
   }
 
   private void enter(
       Partial partial,
       int place,
-      Map<Long, List<Entry>> byReader,
-      Map<Integer, List<Entry>> byPartition) {
-    int blocks = partial.ranges().stream().mapToInt(SampledRange::block).max().orElse(-1) + 1;
-    readerSlots[place] = noSlots(blocks);
-    if (blocks == 0) {
-      return;
+      Map<Long, List<Part>> byReader,
+      Map<Integer, List<Part>> byPartition) {
+    int blocks = 0;
+    int partitions = 0;
+    for (SampledRange range : partial.ranges()) {
+      blocks = Math.max(blocks, range.block() + 1);
+      partitions = Math.max(partitions, range.partition() + 1);
     }
-    List<Entry> ofReader =
-        byReader.computeIfAbsent(partial.header().source(), source -> new ArrayList<>());
     Map<Integer, Long> starts = new HashMap<>();
-    long ofPartial = partial.header().windowMs();
-    for (OffsetSpan span : partial.spans()) {
-      ofPartial = HASHER.hashLongLongLongToLong(ofPartial, span.partition(), span.from());
+    long hash = partial.header().windowMs();
+    for (OffsetSpan span : blocks == 0 ? List.<OffsetSpan>of() : partial.spans()) {
+      hash = HASHER.hashLongLongLongToLong(hash, span.partition(), span.from());
       starts.putIfAbsent(span.partition(), span.from());
     }
+    Part ofReader = new Part(place, hash, blocks);
+    readerSlots[place] = ofReader.slots;
+    if (blocks > 0) {
+      byReader.computeIfAbsent(partial.header().source(), any -> new ArrayList<>()).add(ofReader);
+    }
+    Part[] parts = partitionParts[place] = new Part[partitions];
     for (SampledRange range : partial.ranges()) {
-      var block = BlockVarianceEstimator.Block.ofRange(range.read(), range.skipped());
       int partition = range.partition();
-      long hash = HASHER.hashLongLongToLong(ofPartial, range.block());
-      Target target = targets.get(place).get(partition);
-      if (target == null) {
-        List<Entry> entries = byPartition.computeIfAbsent(partition, p -> new ArrayList<>());
-        target = new Target(noSlots(blocks), starts.getOrDefault(partition, 0L), entries);
-        targets.get(place).put(partition, target);
+      if (parts[partition] == null) {
+        parts[partition] = new Part(starts.getOrDefault(partition, 0L), hash, blocks);
+        byPartition.computeIfAbsent(partition, any -> new ArrayList<>()).add(parts[partition]);
       }
-      append(ofReader, new Entry(readerSlots[place], range.block(), place, hash, block));
-      append(
-          target.entries(),
-          new Entry(
-              target.slots(), range.block(), target.position(), hashIn(partition, hash), block));
+      ofReader.add(range);
+      parts[partition].add(range);
     }
   }
 
@@ -146,42 +178,20 @@ final class SampledBlockLayout {
    * a change of load gives them the same residuals. But unless keys are hashed, a stratum with a
    * home may share its batches with one that has none, and then their blocks must hash alike.
    */
-  private long hashIn(int partition, long hashOfBlock) {
-    return areKeysHashed ? HASHER.hashLongLongToLong(hashOfBlock, partition) : hashOfBlock;
+  private long hashIn(int partition, Part part, int block) {
+    long hash = HASHER.hashLongLongToLong(part.hash, block);
+    return areKeysHashed && partition != NONE ? HASHER.hashLongLongToLong(hash, partition) : hash;
   }
 
-  private static int[] noSlots(int blocks) {
-    int[] slots = new int[blocks];
-    Arrays.fill(slots, NONE);
-    return slots;
+  private static List<BlockVarianceEstimator.Block> blocksOf(List<Part> parts) {
+    return parts.stream().flatMap(Part::blocks).toList();
   }
 
-  /** Ranges come in the order of their blocks, so those of one block are together. */
-  private static void append(List<Entry> entries, Entry next) {
-    Entry last = entries.isEmpty() ? null : entries.get(entries.size() - 1);
-    if (last != null && last.slots() == next.slots() && last.number() == next.number()) {
-      entries.set(
-          entries.size() - 1,
-          new Entry(
-              last.slots(),
-              last.number(),
-              last.position(),
-              last.hash(),
-              last.block().plus(next.block())));
-    } else {
-      entries.add(next);
-    }
-  }
-
-  private static double meanLength(List<Entry> entries) {
-    return BlockVarianceEstimator.meanLength(entries.stream().map(Entry::block).toList());
-  }
-
-  private void addSeries(List<Entry> entries, int partition) {
+  private void addSeries(List<Part> parts, int partition) {
     if (partition != NONE) {
       seriesOfPartition.put(partition, series.size());
     }
-    series.add(new Series(partition, entries, slots()));
+    series.add(new Series(partition, parts, slots()));
   }
 
   int size() {
@@ -197,11 +207,14 @@ final class SampledBlockLayout {
   }
 
   private BlockVarianceEstimator estimatorOf(Series its) {
+    List<BlockVarianceEstimator.Block> blocks = blocksOf(its.parts);
     return new BlockVarianceEstimator(
-        its.entries.stream().map(Entry::block).toList(),
-        its.entries.stream().mapToLong(Entry::hash).toArray(),
+        blocks,
+        its.parts.stream()
+            .flatMapToLong(part -> part.numbers().mapToLong(n -> hashIn(its.partition, part, n)))
+            .toArray(),
         its.firstSlot,
-        its.partition == NONE ? usualLength : meanLength(its.entries));
+        its.partition == NONE ? usualLength : BlockVarianceEstimator.meanLength(blocks));
   }
 
   double skippedIn(int number) {
@@ -213,7 +226,7 @@ final class SampledBlockLayout {
   }
 
   int slots() {
-    return series.isEmpty() ? 0 : series.get(series.size() - 1).endSlot();
+    return series.isEmpty() ? 0 : series.get(series.size() - 1).endSlot;
   }
 
   /** The number of the series to which a slot belongs. */
@@ -241,8 +254,8 @@ final class SampledBlockLayout {
    * has no range of that partition. May be null.
    */
   int[] partitionSlots(int place, int partition) {
-    Target target = targets.get(place).get(partition);
-    return target == null ? null : target.slots();
+    Part[] parts = partitionParts[place];
+    return partition >= parts.length || parts[partition] == null ? null : parts[partition].slots;
   }
 
   /**

@@ -394,7 +394,7 @@ final class LoadShedder {
       long least = cursor.knowsWindowEnd() ? 1 + (long) cursor.growth.batchOffsets() : 1;
       long length = isStale || skips ? least : 1 + (long) quota;
       if (mustBeEarly(cursor) && cursor.knowsWindowEnd()) {
-        length = Math.min(length, passable + least);
+        length = Math.min(length, (long) cursor.leftOfWindow() + least);
       }
       return new Turn(length, length);
     }
