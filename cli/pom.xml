@@ -51,6 +51,8 @@
               <includeArtifactIds>zstd-jni,snappy-java</includeArtifactIds>
               <includes>linux/amd64/*,linux/aarch64/*,**/Linux/x86_64/*,**/Linux/aarch64/*</includes>
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
+              <!-- ./weir empties lib, and markers that outlived it would keep it empty. -->
+              <markersDirectory>${project.build.directory}/lib/native-markers</markersDirectory>
               <silent>true</silent>
             </configuration>
           </execution>
