@@ -52,7 +52,9 @@ The tests are in `ReadingChangeTest`, and `FollowedTableIT.aRegistryThatIsDownâ€
 | A late event that a new `round: never`, a shorter list of `values` or a field that is no longer optional makes invalid | Only `min` and `max` made a counter stricter | All of those do |
 | A bill missed a late record that only a later `max_items` allows | A limit was no part of the form | It searches again with each higher limit (`LaterForms`). Late records that both limits allow count twice |
 | A bill missed late events in a new form if the query was renamed or removed too | No version could search for them | It is refused until `weir accept --late-input`, as its total has no upper bound |
+| A bill missed a long late record if the version that raised `max_items`, or first took lines or an array, lacked the query (BILL-ITEMS) | One rule said which versions to search as, and a narrower one which could not be searched as | One rule says both (`LaterForms.findsMore`) |
 
-**What is left.** If the version that raised `max_items` lacks the query, a bill's search of the input that no node has counted still misses such a long record.
+**Cost of the last.** After one change that both renames a query and raises `max_items`, that query's earlier bills need `weir accept --late-input` once.
+Searching with the bill's own query and the later limit would spare that, but only where the two versions' fields have the same paths.
 
 The tests are in `ReadingChangeTest`, `LateEventAccountTest.soMayOneWhoseDecimalâ€¦` and `LateEventsAfterChangesIT`.

@@ -42,11 +42,11 @@ final class LaterForms {
     return searched.subList(1, searched.size());
   }
 
-  /** For a form that only versions without the query read. Totals have no upper bound then. */
+  /** For a form or a higher limit on items that only versions without the query have. */
   Optional<Shortfall> unsearchable(UnverifiedWindows accepted) {
     return versions.stream()
         .filter(version -> version.reading().isEmpty())
-        .filter(version -> searched.stream().allMatch(known -> differs(version.job(), known)))
+        .filter(version -> searched.stream().allMatch(known -> findsMore(version.job(), known)))
         .findFirst()
         .map(LaterVersion::firstMs)
         .filter(firstMs -> !accepted.acceptsLateInput(firstMs, firstMs + 1))
@@ -54,11 +54,8 @@ final class LaterForms {
             firstMs ->
                 Shortfall.ofUnseenInput(
                     Shortfall.UNKNOWN,
-                    "from %s the job reads its input in another form, and has no such query"
+                    ("from %s the job reads its input in another form or with a higher max_items,"
+                            + " and has no such query")
                         .formatted(Instant.ofEpochMilli(firstMs))));
-  }
-
-  private static boolean differs(Job later, Reading known) {
-    return ReadingChange.of(known.job(), known.query(), later) == ReadingChange.DIFFERENT;
   }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A late event comes once a part of the job has been retired. */
 class LateEventsAfterChangesIT {
@@ -126,11 +125,22 @@ class LateEventsAfterChangesIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BILL-ITEMS, a bill misses a long late record once its query is gone",
-      withExceptions = AssertionError.class)
   void evenIfTheVersionWithThatLimitLacksTheQuery() throws Exception {
     sendALongLateRecordAfterRaisingTheLimit("orders:");
+
+    assertThat(bill()).contains("There is no bill");
+  }
+
+  @Test
+  void orIfSuchAVersionIsTheFirstToTakeSeveralLines() throws Exception {
+    String made = "fields: {made: {type: timestamp}}";
+    apply(
+        site.jobText()
+            .replace("sales:", "orders:")
+            .replace(made, "each: line\n    max_items: 9\n    " + made));
+    node.stop(Site.PATIENCE);
+
+    send("{\"made\":%d}\n".formatted(windowMs).repeat(5));
 
     assertThat(bill()).contains("There is no bill");
   }
