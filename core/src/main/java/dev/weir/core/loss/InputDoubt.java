@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A time, both ends included, in which the input may have lost events without a trace. Its windows
@@ -42,6 +43,38 @@ public record InputDoubt(long fromMs, long toMs) {
                   ? new Entry(new InputDoubt(in.number(), in.number()), in.flag())
                   : null);
     }
+  }
+
+  /**
+   * That a part of a recorded doubt is accepted. It says nothing of the rest, so such records add
+   * up in any order.
+   */
+  public record AcceptedPart(InputDoubt doubt, InputDoubt part) {
+
+    /** It shares a partition with {@link Entry}. */
+    private static final int VERSION = 202;
+
+    public byte[] toBytes() {
+      WireWriter out = new WireWriter().number(VERSION).number(doubt.fromMs).number(doubt.toMs);
+      return out.number(part.fromMs).number(part.toMs).seal();
+    }
+
+    public static Optional<AcceptedPart> parse(byte[] bytes) {
+      return WireReader.parse(
+          bytes,
+          in ->
+              in.number() == VERSION
+                  ? new AcceptedPart(
+                      new InputDoubt(in.number(), in.number()),
+                      new InputDoubt(in.number(), in.number()))
+                  : null);
+    }
+  }
+
+  /** What is left of it on either side of another. */
+  public Stream<InputDoubt> without(InputDoubt other) {
+    return Stream.concat(
+        within(0, other.fromMs).stream(), within(other.toMs + 1, Long.MAX_VALUE).stream());
   }
 
   /** Whether any of it lies in [startMs, endMs). */

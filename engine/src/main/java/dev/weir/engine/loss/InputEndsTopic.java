@@ -143,6 +143,7 @@ final class InputEndsTopic implements AutoCloseable {
   void saveAgain() {
     losses().forEach(this::save);
     recorded.entries().forEach(this::save);
+    recorded.acceptedParts().forEach(this::save);
     marks = BrokerMarks.NONE;
     damaged.clear();
     replaced.clear();
@@ -260,6 +261,22 @@ final class InputEndsTopic implements AutoCloseable {
   void save(InputDoubt.Entry entry) {
     await(send(ofFindings, entry.toString(), entry.toBytes()));
     recorded.take(entry.toBytes());
+  }
+
+  /** Accepts the time in [fromMs, toMs) of the doubts that it knows. */
+  void accept(long fromMs, long toMs) {
+    for (InputDoubt.AcceptedPart accepted : recorded.accepting(fromMs, toMs)) {
+      if (accepted.part().equals(accepted.doubt())) {
+        save(new InputDoubt.Entry(accepted.doubt(), true));
+      } else {
+        save(accepted);
+      }
+    }
+  }
+
+  private void save(InputDoubt.AcceptedPart accepted) {
+    await(send(ofFindings, accepted.toString(), accepted.toBytes()));
+    recorded.take(accepted.toBytes());
   }
 
   private Future<RecordMetadata> send(TopicPartition to, String key, byte[] value) {

@@ -86,12 +86,7 @@ final class SourceInspection implements AutoCloseable {
       topic.save(finding, detector.narrowDoubts(finding));
     }
     var doubts = topic.doubts().stream().filter(each -> each.touches(fromMs, toMs)).toList();
-    for (InputDoubt doubt : doubts) {
-      // The rest is saved first, so that it is in doubt at every moment.
-      Stream.concat(doubt.within(0, fromMs).stream(), doubt.within(toMs, Long.MAX_VALUE).stream())
-          .forEach(rest -> topic.save(new InputDoubt.Entry(rest, false)));
-      topic.save(new InputDoubt.Entry(doubt, true));
-    }
+    topic.accept(fromMs, toMs);
     return InputDoubt.joined(
         doubts.stream().flatMap(doubt -> doubt.within(fromMs, toMs).stream()).toList());
   }
