@@ -3,6 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.arrival.AcceptedCuts;
 import dev.weir.core.arrival.PartitionCuts;
 import dev.weir.core.arrival.WindowBoundaryCut;
+import dev.weir.core.arrival.edge.CutDoubt;
 import dev.weir.core.scan.EventBatch;
 import dev.weir.engine.job.SavedJob.Closing;
 import dev.weir.engine.job.SavedJob.Landmark;
@@ -14,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -144,6 +147,52 @@ public final class CutAtMove {
     }
     return Optional.of(
         write(cut.boundaryMs(), cut.byTimestamps(), topicId, cut.partitionCount(), ends));
+  }
+
+  /**
+   * The place that another topic's timestamps give for a save, if nothing suggests that they put an
+   * event on the wrong side. That is so if the topic has only new events, or if it is a mirror that
+   * had all the saved ones and no others by then.
+   *
+   * @param saved the cut on the topic that the job read, if the copy has it
+   * @param found what {@link #inMirror} has found of it
+   */
+  public static Optional<byte[]> byStamps(
+      TopicReader reader,
+      TopicDescription topic,
+      boolean keepsStamps,
+      long boundaryMs,
+      List<Landmark> landmarks,
+      Optional<byte[]> saved,
+      Optional<byte[]> found) {
+    var stamped = new CutByStamps(reader, topic.name(), boundaryMs, landmarks);
+    Map<Integer, WindowBoundaryCut.End> ends = new TreeMap<>();
+    found.flatMap(CutJson::parse).stream()
+        .flatMap(cut -> cut.ends().stream())
+        .forEach(end -> ends.put(end.partition(), end));
+    boolean isKnown =
+        saved
+            .flatMap(CutJson::parse)
+            .filter(cut -> cut.partitionCount() == landmarks.size())
+            .filter(cut -> cut.ends().stream().allMatch(end -> end.doubt().equals(CutDoubt.NONE)))
+            .isPresent();
+    boolean isSound =
+        stamped.keepsAllBut(ends.keySet())
+            ? found.isPresent() || !stamped.findsSavedRecords()
+            : isKnown && stamped.endsWithSavedRecords(keepsStamps);
+    if (!isSound) {
+      return Optional.empty();
+    }
+    stamped
+        .offsets()
+        .forEach(
+            (its, offset) ->
+                ends.putIfAbsent(
+                    its.partition(),
+                    new WindowBoundaryCut.End(
+                        its.partition(), offset, EventBatch.UNKNOWN_EPOCH, false)));
+    String id = topic.topicId().toString();
+    return Optional.of(write(boundaryMs, false, id, ends.size(), List.copyOf(ends.values())));
   }
 
   /** Whether a cut has an offset for each partition of its topic. */

@@ -25,10 +25,10 @@ final class CutLandmarks {
   private static final int LEAST_RECORDS = 32;
 
   /** It looks no further back for that many records, or for one that differs from the rest. */
-  private static final int MOST_OFFSETS = 1 << 15;
+  static final int MOST_OFFSETS = 1 << 15;
 
   /** A mirror stamps a record later than its source did, unless its clock is behind by more. */
-  private static final long SLOWER_CLOCK_MS = 5000;
+  static final long SLOWER_CLOCK_MS = 5000;
 
   private record Seen(long offset, long stampMs, long hash) {}
 
@@ -130,7 +130,7 @@ final class CutLandmarks {
     return found.get() < 0 ? OptionalLong.empty() : OptionalLong.of(found.get());
   }
 
-  private static long hashOf(ConsumerRecord<byte[], byte[]> record, boolean lacksStamps) {
+  static long hashOf(ConsumerRecord<byte[], byte[]> record, boolean lacksStamps) {
     return Hashing.xxh3_64()
         .hashStream()
         .putLong(lacksStamps ? 0 : record.timestamp())

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.loss.InputLoss;
+import dev.weir.core.loss.RecordedGaps;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.failover.FencedWriter;
@@ -125,6 +126,7 @@ public final class JobArrival {
     Job job = history.outline(history.latest());
     TopicClashes.requireNoneIn(job);
     requireUnused(job);
+    requireNoLaterCopyBegun();
     List<TableAtMove> tables =
         FollowedTable.readBy(job).stream()
             // With no saved rows, a budget begins with its topic's, as a new one does.
@@ -295,59 +297,90 @@ public final class JobArrival {
   private Optional<byte[]> firstCut(
       TopicReader reader, InputTopicFacts input, Optional<byte[]> last) {
     String id = input.description().topicId().toString();
-    Optional<byte[]> same = last.filter(cut -> CutAtMove.isOf(cut, id));
-    if (!input.byArrival()) {
-      return cutDespiteStamps(reader, input, same.or(() -> inRestampedMirror(reader, input, last)));
-    }
-    Optional<byte[]> found =
-        same.or(() -> CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs()))
-            .or(() -> last.flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarksOf(input), id)));
-    if (found.filter(CutAtMove::isWhole).isEmpty()) {
+    Optional<byte[]> old =
+        last.or(() -> CutAtMove.ofClosings(saved.closings(), input.name(), saved.untilMs()));
+    boolean isSameTopic =
+        old.map(cut -> CutAtMove.isOf(cut, id))
+            .orElseGet(() -> JobHistory.of(saved.versions()).at(saved.untilMs()).isInput(id));
+    Optional<byte[]> place =
+        isSameTopic
+            ? last
+            : CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs())
+                .or(() -> Optional.of(placeInAnother(reader, input, old)));
+    if (place.isEmpty() && input.byArrival()) {
       warnings.add(
-          ("Topic %s has records, and the place where the saved totals end was not found among"
-                  + " them. So producers' timestamps decide which came before the save, and an"
-                  + " event with a wrong one is counted twice or not at all. Run 'weir accept'"
-                  + " only if you trust them. If a mirror was behind, remove the job and load it again.")
+          ("The copy has no cut of topic %s, which producers now stamp. Their timestamps decide"
+                  + " which events came before the save.")
               .formatted(input.name()));
     }
-    return found;
+    // A window by stamps would have the saved events that a mirror copied late, so cuts take over.
+    return place.filter(
+        cut -> input.byArrival() || !CutAtMove.agreesWithStamps(reader, input.name(), cut));
   }
 
-  private List<SavedJob.Landmark> landmarksOf(InputTopicFacts input) {
-    return saved.landmarks().stream()
-        .filter(its -> its.topic().equals(input.name()) && its.lacksStamps() != input.byArrival())
-        .toList();
-  }
-
-  private Optional<byte[]> inRestampedMirror(
-      TopicReader reader, InputTopicFacts input, Optional<byte[]> last) {
+  /** The topic has records, and is not the one that the job read. */
+  private byte[] placeInAnother(TopicReader reader, InputTopicFacts input, Optional<byte[]> old) {
     String id = input.description().topicId().toString();
-    return last.or(() -> CutAtMove.ofClosings(saved.closings(), input.name(), saved.untilMs()))
-        .filter(cut -> !CutAtMove.isOf(cut, id))
-        .flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarksOf(input), id));
-  }
-
-  /**
-   * A window by stamps would have the saved events that a mirror copied late, so cuts take over.
-   */
-  private Optional<byte[]> cutDespiteStamps(
-      TopicReader reader, InputTopicFacts input, Optional<byte[]> place) {
-    if (place.filter(CutAtMove::isWhole).isEmpty() && mayBeRestampedMirror(reader, input)) {
+    List<SavedJob.Landmark> landmarks = landmarksOf(input);
+    Optional<byte[]> found = old.flatMap(cut -> CutAtMove.inMirror(reader, cut, landmarks, id));
+    if (found.filter(CutAtMove::isWhole).isPresent()) {
+      return found.get();
+    }
+    byte[] stamped =
+        CutAtMove.byStamps(
+                reader,
+                input.description(),
+                input.byArrival(),
+                saved.untilMs(),
+                landmarks,
+                old,
+                found)
+            .orElseThrow(() -> unplaced(input));
+    if (!input.byArrival()) {
       warnings.add(
-          ("Topic %s is not the one that the job read, and the place where the saved totals end was"
-                  + " not found among its records. If it is a mirror, those that it copies late are in"
-                  + " the saved totals too, and count twice. Run 'weir accept' only if it had caught"
-                  + " up by %s. If it is still behind, remove the job and load it again.")
+          ("Topic %s is not the one that the job read. All that it has from %s on is taken for new"
+                  + " events. If it is a mirror that is still copying earlier ones, they would count"
+                  + " twice: remove the job, and load it again once the mirror has caught up.")
               .formatted(input.name(), Instant.ofEpochMilli(saved.untilMs())));
     }
-    return place.filter(cut -> !CutAtMove.agreesWithStamps(reader, input.name(), cut));
+    return stamped;
   }
 
-  private boolean mayBeRestampedMirror(TopicReader reader, InputTopicFacts input) {
-    JobManifest last = JobHistory.of(saved.versions()).at(saved.untilMs());
-    return !last.isInput(input.description().topicId().toString())
-        && reader.partitionsOf(input.name()).stream()
-            .anyMatch(partition -> reader.end(partition) > 0);
+  private SetupException unplaced(InputTopicFacts input) {
+    return new SetupException(
+        ("Topic %s has records that may be from before the save at %s, and the place where the saved totals end"
+                + " was not found among them. Events could count twice or not at all, so nothing is"
+                + " loaded. If it is a mirror, let it catch up and load again. If it has, pause the"
+                + " producers until it has again, and make a new copy with this release. Or mirror"
+                + " into a topic with the same partitions. Or else, to go on without this topic's"
+                + " records, create it again.")
+            .formatted(input.name(), Instant.ofEpochMilli(saved.untilMs())));
+  }
+
+  /** Those with stamps, if the copy has any and the topic keeps stamps. */
+  private List<SavedJob.Landmark> landmarksOf(InputTopicFacts input) {
+    var own = saved.landmarks().stream().filter(its -> its.topic().equals(input.name())).toList();
+    boolean lackStamps = !input.byArrival() || own.stream().allMatch(its -> its.lacksStamps());
+    return own.stream().filter(its -> its.lacksStamps() == lackStamps).toList();
+  }
+
+  /** An unfinished load has recorded the time before its own copy as lost, for good. */
+  private void requireNoLaterCopyBegun() {
+    var findings = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
+    var recorded = new RecordedGaps();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      if (reader.partitionsOf(findings.topic()).contains(findings)) {
+        reader.readRange(
+            findings, 0, reader.end(findings), RecordSink.of(its -> recorded.take(its.value())));
+      }
+    }
+    long lostToMs = recorded.gaps().losses().stream().mapToLong(InputLoss::toMs).max().orElse(0);
+    if (lostToMs >= saved.untilMs()) {
+      throw new SetupException(
+          ("A load of a later copy, from %s, has not finished. Run that again. To load this one"
+                  + " instead, first delete the topics that it made, which begin with '%s.'.")
+              .formatted(Instant.ofEpochMilli(lostToMs + 1), topics.namespace()));
+    }
   }
 
   private void commit(

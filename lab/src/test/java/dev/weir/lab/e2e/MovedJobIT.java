@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
+import dev.weir.core.loss.InputLoss;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.SavedJob;
@@ -17,6 +19,7 @@ import dev.weir.engine.node.JobArrival;
 import dev.weir.gateway.backup.TotalsFolder;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import java.lang.reflect.InvocationHandler;
@@ -44,6 +47,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -285,6 +289,112 @@ class MovedJobIT {
       await().atMost(Site.PATIENCE).until(() -> moved.run("accept").contains("Accepted"));
 
       awaitBill(moved, firstMs, Map.of("conce", 7L, "cafter", 7L));
+    }
+  }
+
+  /** It copies some offsets of one partition, and deals them to its own in turn. */
+  private static void mirror(Site from, Site to, int partitions, long start, long end) {
+    try (var reader = new TopicReader(from.kafka());
+        var producer = to.kafka().patient().producer(Map.of())) {
+      reader.readRange(
+          new TopicPartition(from.input(), 0),
+          start,
+          end,
+          RecordSink.of(
+              its ->
+                  KafkaFutures.await(
+                      producer.send(
+                          new ProducerRecord<>(
+                              to.input(),
+                              (int) (its.offset() % partitions),
+                              its.timestamp(),
+                              its.key(),
+                              its.value())))));
+    }
+  }
+
+  private static void replaceInput(Site site, int partitions, String stamps) throws Exception {
+    try (Admin admin = site.kafka().admin()) {
+      admin.deleteTopics(List.of(site.input())).all().get();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> !admin.listTopics().names().get().contains(site.input()));
+    }
+    site.createInput(partitions, stamps);
+  }
+
+  @Test
+  void aLoadIsRefusedUnlessItCanTellWhichOfAMirrorsRecordsAreSaved() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
+        Site old = new Site(folder, "20s", WITH_IDS);
+        Site moved = old.on(other.settings(), Files.createDirectory(folder.resolve("new")))) {
+      old.createInput(1, "CreateTime");
+      ChildProcess oldNode = old.startNode();
+      old.awaitWindows(windows -> !windows.isEmpty());
+      long firstMs =
+          JobHistory.read(old.kafka(), old.topics()).orElseThrow().first().firstWindowMs();
+      for (String id : List.of("a", "b", "c")) {
+        sendStamped(old, id, 0);
+      }
+      awaitBill(old, firstMs, Map.of("ca", 7L, "cb", 7L, "cc", 7L));
+      old.run("totals save", "--to", copy);
+      oldNode.kill();
+      sendStamped(old, "flying", -600_000);
+      SavedJob saved = new TotalsFolder(copy).read().job();
+
+      moved.createInput(1, "CreateTime");
+      mirror(old, moved, 1, 0, 2);
+      assertThat(refusal(moved, "totals load", "--from", copy)).contains("let it catch up");
+      for (String stamps : List.of("CreateTime", "LogAppendTime")) {
+        replaceInput(moved, 2, stamps);
+        mirror(old, moved, 2, 0, 4);
+        assertThatThrownBy(() -> load(moved, saved)).hasMessageContaining("was not found");
+      }
+
+      replaceInput(moved, 2, "CreateTime");
+      mirror(old, moved, 2, 0, 3);
+      assertThat(Site.succeed(moved.start("totals load", "--from", copy))).doesNotContain("weir:");
+      mirror(old, moved, 2, 3, 4);
+      moved.startNode();
+      moved.awaitWindows(windows -> !windows.isEmpty());
+      await().atMost(Site.PATIENCE).until(() -> moved.run("accept").contains("Accepted"));
+      awaitBill(moved, firstMs, Map.of("ca", 7L, "cb", 7L, "cc", 7L, "cflying", 7L));
+    }
+  }
+
+  private static void load(Site site, SavedJob saved) {
+    try (Admin admin = site.kafka().admin()) {
+      new JobArrival(site.kafka(), admin, saved).load(id -> {}, warning -> {});
+    }
+  }
+
+  /** The record stands for a load that was killed just before its commit. */
+  @Test
+  void anOlderCopyIsRefusedAfterAnUnfinishedLoadOfALaterOne() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (Site site = new Site(folder, "20s", WITH_IDS);
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().patient().producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      node.stop(Site.PATIENCE);
+      site.run("totals save", "--to", copy);
+      SavedJob saved = new TotalsFolder(copy).read().job();
+      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      assertThatThrownBy(
+              () ->
+                  new JobArrival(site.kafka(), admin, saved)
+                      .load(id -> dieWhileWriting(), warning -> {}))
+          .isInstanceOf(CancellationException.class);
+      byte[] loss = new InputLoss(0, 0, saved.untilMs() + Site.WINDOW_MS - 1).toBytes();
+      producer
+          .send(
+              new ProducerRecord<>(site.topics().inputEnds(), TopicNames.INPUT_LOSSES, loss, loss))
+          .get();
+
+      assertThatThrownBy(() -> load(site, saved)).hasMessageContaining("A load of a later copy");
     }
   }
 
