@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.cli.author.BlocksAdvice;
 import dev.weir.cli.author.JobExplanation;
 import dev.weir.cli.author.JobTrial;
+import dev.weir.cli.author.LaneAdvice;
 import dev.weir.cli.author.TableTrial;
 import dev.weir.cli.author.TopicSample;
 import dev.weir.core.job.Job;
@@ -61,6 +62,8 @@ final class CheckCommand implements Callable<Integer> {
       out.println("\n" + trial.report());
       trial.faults().forEach(out::println);
       BlocksAdvice.after(trial, parsed, kafka.connect(), topic).forEach(out::println);
+      LaneAdvice.after(parsed, kafka.connect(), parsed.topics().indexOf(topic))
+          .forEach(out::println);
       suits &= trial.faults().isEmpty();
     }
     return suits ? 0 : 1;

@@ -12,19 +12,50 @@ import java.util.Objects;
  * @param tables those that follow a topic
  * @param budgets those that its gateway cannot judge
  * @param silences the sources that its gateway has seen fall silent
+ * @param slowLanes the queries of low priority that are losing ground on it
  */
 public record InputFindings(
     List<InputDoubt> doubts,
     List<SlowClock> slowClocks,
     List<Table> tables,
     List<UnjudgedBudget> budgets,
-    List<Silence> silences) {
+    List<Silence> silences,
+    List<SlowLane> slowLanes) {
 
   public static final InputFindings NONE =
-      new InputFindings(List.of(), List.of(), List.of(), List.of(), List.of());
+      new InputFindings(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
   /** A source's topic has had no event since a time, which is longer than it may. */
   public record Silence(String topic, long sinceMs) {}
+
+  /**
+   * Queries of low priority that go through their input more slowly than it comes.
+   *
+   * @param behindMs since the end of the window that they owe
+   * @param coveredMs the length of the windows that they have read in the last {@code takenMs}
+   */
+  public record SlowLane(List<String> queries, long behindMs, long coveredMs, long takenMs) {
+    public static final String REMEDY =
+        "Only the node that publishes shard 0 works on them, in spare CPU, so more nodes do not"
+            + " help. If its log names no other cause, give it more cores and heap, or no reader role, or give"
+            + " the queries fewer groups. Or else give them a job of their own, without 'priority'"
+            + " and 'unique'.";
+
+    public SlowLane {
+      queries = present(queries);
+    }
+
+    /** Of the input's rate. */
+    public double share() {
+      return (double) coveredMs / (double) Math.max(1, takenMs);
+    }
+
+    public String describe() {
+      return ("The results of %s are %d s behind, and have gained only %d s of input in the last %d s."
+              + " A window whose input expires before it is read will have no rows.")
+          .formatted(String.join(", ", queries), behindMs / 1000, coveredMs / 1000, takenMs / 1000);
+    }
+  }
 
   /** A broker's clock is behind by at least so much. */
   public record SlowClock(int broker, long behindMs) {}
@@ -73,11 +104,12 @@ public record InputFindings(
     tables = present(tables);
     budgets = present(budgets);
     silences = present(silences);
+    slowLanes = present(slowLanes);
   }
 
   /** What a gateway adds to its node's. */
   public static InputFindings ofGateway(List<UnjudgedBudget> budgets, List<Silence> silences) {
-    return new InputFindings(List.of(), List.of(), List.of(), budgets, silences);
+    return new InputFindings(List.of(), List.of(), List.of(), budgets, silences, List.of());
   }
 
   private static <T> List<T> present(List<T> items) {

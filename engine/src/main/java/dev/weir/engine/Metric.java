@@ -78,6 +78,8 @@ public enum Metric {
   UNIQUE_BEHIND_SECONDS(
       GAUGE,
       "Time since the end of the oldest window that those owe, from the publisher of shard 0"),
+  UNIQUE_PACE(
+      GAUGE, "1, or if those are losing ground, the share of the input's rate that they manage"),
   UNIQUE_ID_BYTES(GAUGE, "Heap and disk that their ids take"),
 
   JOB_VERSION(GAUGE, "The version of the job that holds now"),

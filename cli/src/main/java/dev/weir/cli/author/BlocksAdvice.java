@@ -17,7 +17,7 @@ public final class BlocksAdvice {
   private static final long ROWS_PER_MS_OF_DEADLINE = 50;
 
   /** The usual sample cannot tell thousands of groups from millions. This one can. */
-  private static final int LARGE_SAMPLE_EVENTS = 100_000;
+  static final int LARGE_SAMPLE_EVENTS = 100_000;
 
   private BlocksAdvice() {}
 

@@ -209,9 +209,13 @@ public final class JobExplanation {
                 duration(query.deadlineMs())));
     if (query.unique().isEmpty()) {
       lines.add("  One node reads all input once more, for all the queries of low priority.");
-      return;
+    } else {
+      describeUnique(query.unique().get());
     }
-    Unique unique = query.unique().get();
+    lines.add("  " + LaneAdvice.limitsOf(job, query));
+  }
+
+  private void describeUnique(Unique unique) {
     lines.add(
         "  It drops an event if one with the same %s came at most %s before. One without counts."
             .formatted(unique.field(), duration(unique.withinMs())));

@@ -289,6 +289,16 @@ public final class JobTrial {
     return counts.size() + once * (once - 1) / (2 * (twice + 1));
   }
 
+  /**
+   * About how many groups a query has among more events than these. It takes groups to go on
+   * growing as the same power of events, which errs on the high side.
+   */
+  long groupsAmong(long allEvents, Query query) {
+    var counts = eventsByGroup.getOrDefault(query.name(), Map.of()).values();
+    double power = (double) Collections.frequency(counts, 1) / Math.max(1, counts.size());
+    return Math.round(counts.size() * Math.pow((double) allEvents / Math.max(1, events), power));
+  }
+
   private int leftOut(Query query) {
     return events - IntStream.of(usedByQuery.get(query.name())).sum();
   }

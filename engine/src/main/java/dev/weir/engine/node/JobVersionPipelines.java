@@ -4,6 +4,7 @@ import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.read.Reader;
+import dev.weir.engine.InputFindings.SlowLane;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
@@ -122,7 +123,14 @@ final class JobVersionPipelines implements WorkerThread.Task, UniquePublisher.Ho
             () -> current().replicas().watchesLeaderUntilMs());
     Metric.UNIQUE_BEHIND_SECONDS.gauge(
         node.meters(), () -> uniquePublisher == null ? 0 : uniquePublisher.behindSeconds());
+    Metric.UNIQUE_PACE.gauge(
+        node.meters(), () -> slowLanes().stream().mapToDouble(SlowLane::share).min().orElse(1));
     reconcile();
+  }
+
+  /** For any thread. */
+  List<SlowLane> slowLanes() {
+    return uniquePublisher == null ? List.of() : uniquePublisher.slowLanes();
   }
 
   /** The pipeline of the version that holds now, or else of the nearest. For any thread. */

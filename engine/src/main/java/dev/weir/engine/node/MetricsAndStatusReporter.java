@@ -200,7 +200,8 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
             context.clock().slowClocks(),
             tables.findings(),
             ofGateway.get().budgets(),
-            ofGateway.get().silences()),
+            ofGateway.get().silences(),
+            pipelines.slowLanes()),
         offer.zone(),
         offer.need().cores());
   }

@@ -80,6 +80,7 @@ final class LanePublisher implements WorkerThread.Task {
   private final LaneInput input;
   private final LaneMender mender;
   private final Failures failures = new Failures();
+  private final LanePace pace = new LanePace();
 
   /** The start of the first window that it owes, while its node leads. */
   private volatile long nextMs = JobHistory.OPEN_END;
@@ -105,6 +106,10 @@ final class LanePublisher implements WorkerThread.Task {
     return nextMs;
   }
 
+  LanePace pace() {
+    return pace;
+  }
+
   /** For any thread. */
   long idBytes() {
     return input.idBytes();
@@ -128,7 +133,7 @@ final class LanePublisher implements WorkerThread.Task {
     } catch (AuthorizationException e) {
       throw e;
     } catch (KafkaException | UncheckedIOException e) {
-      List<String> names = input.queries().stream().map(Query::name).toList();
+      List<String> names = names();
       if (e instanceof UncheckedIOException) {
         input.close();
       }
@@ -136,7 +141,12 @@ final class LanePublisher implements WorkerThread.Task {
     }
   }
 
+  private List<String> names() {
+    return input.queries().stream().map(Query::name).toList();
+  }
+
   private void standBy() {
+    pace.rests();
     nextMs = JobHistory.OPEN_END;
     if (nowMs() - ledMs > IDS_KEPT_MS) {
       input.close();
@@ -154,12 +164,14 @@ final class LanePublisher implements WorkerThread.Task {
       long settledMs = settledBeforeMs(history, version);
       if (nextMs < settledMs && shared.windows().lanesOf(version).contains(lane)) {
         input.begin(version);
+        pace.begins(names(), nextMs, history.outline(version).windowLengthMs(), nowMs());
         input.read(nextMs, settledMs, true);
         publish(version, position);
         failures.clear();
         return true;
       }
     }
+    pace.rests();
     if (nowMs() >= readsAgainAtMs) {
       readAgain(position);
     } else if (nextMs == JobHistory.OPEN_END) {
@@ -222,6 +234,9 @@ final class LanePublisher implements WorkerThread.Task {
       Ending ending = shared.log().write(move, answers, this::awaitTurn, isRight);
       if (ending == Ending.COMMITTED) {
         answers.forEach(this::report);
+        if (answers.stream().noneMatch(its -> its.isStoppedBy(UnrecountableReason.INPUT_DELETED))) {
+          pace.covered(job.windowLengthMs(), nowMs());
+        }
       } else if (ending == Ending.CUT_SHORT) {
         noteShortWrite(answers);
       }

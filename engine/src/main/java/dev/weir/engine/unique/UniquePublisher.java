@@ -1,6 +1,7 @@
 package dev.weir.engine.unique;
 
 import dev.weir.core.loss.InputGaps;
+import dev.weir.engine.InputFindings.SlowLane;
 import dev.weir.engine.Metric;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class UniquePublisher implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(UniquePublisher.class);
   static final long IDLE_MS = 100;
+  private static final long WARNINGS_APART_MS = 300_000;
 
   /** What it needs of its node. For any thread. */
   public interface Host {
@@ -51,6 +53,7 @@ public final class UniquePublisher implements WorkerThread.Task {
   private final List<WorkerThread> workers = new ArrayList<>();
   private final Failures failures = new Failures();
   private volatile boolean isStopping;
+  private long warnedMs;
 
   /**
    * Makes no connection yet.
@@ -80,9 +83,29 @@ public final class UniquePublisher implements WorkerThread.Task {
     return Math.max(0, nowMs - owedMs - history.outline(history.at(owedMs)).windowLengthMs()) / 1e3;
   }
 
+  /** Those that are losing ground. For any thread. */
+  public List<SlowLane> slowLanes() {
+    long nowMs = context.clock().nowMs();
+    return lanes.values().stream()
+        .flatMap(lane -> lane.pace().ifLosingGround(nowMs).stream())
+        .toList();
+  }
+
+  private void warnOfSlowLanes() {
+    long nowMs = context.clock().nowMs();
+    if (nowMs - warnedMs >= WARNINGS_APART_MS) {
+      for (SlowLane lane : slowLanes()) {
+        warnedMs = nowMs;
+        LOG.warn(
+            "Queries of low priority are losing ground. {} {}", lane.describe(), SlowLane.REMEDY);
+      }
+    }
+  }
+
   @Override
   public void step() {
     UniqueResultLog log = shared.log();
+    warnOfSlowLanes();
     try {
       if (shared.host().mergesShardZero()) {
         log.keepReady();

@@ -45,6 +45,9 @@ public final class InputTroubleDetector {
             trouble ->
                 troubles.stream().map(Trouble::headline).noneMatch(trouble.headline()::equals))
         .forEachOrdered(troubles::add);
+    findings.stream()
+        .flatMap(each -> each.slowLanes().stream())
+        .forEach(lane -> troubles.add(slowLane(lane)));
     troubles.addAll(BudgetTroubleDetector.of(job, findings));
     return troubles;
   }
@@ -117,6 +120,16 @@ public final class InputTroubleDetector {
                         + ". Totals over that time have no upper bound, and it has no bill.",
                     doubt.advice(bootstrap, namespace)))
         .toList();
+  }
+
+  private static Trouble slowLane(InputFindings.SlowLane lane) {
+    return new Trouble(
+        Cause.RESULTS,
+        Severity.WARNING,
+        "low priority: " + String.join(", ", lane.queries()),
+        "Queries of low priority are losing ground",
+        lane.describe(),
+        InputFindings.SlowLane.REMEDY);
   }
 
   private static Trouble slowClock(Job job, int broker, long behindMs) {
