@@ -20,8 +20,6 @@
 | J-39 | A result that turns late while it is written [is written twice](time/written-twice.md) | `OverloadedMergerTest` |
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries all wait for a table that cannot be read | `TableReadyGateTest` |
-| LANE-1 | [A lane](../decisions/lanes.md) whose table outgrew the heap stays at that version, even once the table is narrowed | `StuckLanesIT` |
-| LANE-2 | A lane waits about 40 s for a topic that is deleted during a read | `StuckLanesIT` |
 | QUOTA-1 | A fetch quota of a few batches a window makes every window miss input | `FetchQuotaIT` |
 | KNOWN-21 | Partials' offsets, and the notes on those that skipped, can fill a merger, even under `--exact` | `MergerTest` |
 | BOUNDS-10 | A new job that is overloaded from its start has wide bounds | `LearnedBoundsTest`, `SkippedRangeBoundsTest`, `SkippedRangeCoverageTest` |
@@ -56,7 +54,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | J-40 | A large `HOP` is late if its panes skipped. That is CPU time, and the simulator's composer takes none |
 | J-41 | With a million groups, windows are late when a reader joins. In four simulated joins of a cold reader, with 6,000 campaigns, none skipped or was late |
 | QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s. The cuts are right and only slow, and the simulator has no cutters |
-| K-25 | One node does all the work of `unique` and low priority |
+| K-25 | One node does all the work of `unique` and low priority. [It says when it cannot](../decisions/lanes-that-fall-behind.md) |
 | K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
 | K-28 | Every start parses every version |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |

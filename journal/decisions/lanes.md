@@ -23,4 +23,4 @@ A decision of an earlier release has one position, which becomes that of every l
 ## What it costs
 
 Lanes take turns to write, so a long recount of one delays the others' results. A version's lanes share the heap equally, whatever they need.
-A lane whose table outgrew the heap stays behind at that version even after its query is removed, and `weir_unique_behind_seconds` goes on saying so.
+A lane whose table outgrew the heap waits until [a later version drops that table](../bugs/low-priority/outgrown-table-and-deleted-topic.md).

@@ -15,7 +15,7 @@ The run is made longer until its records are not all equal, or it would match to
 | Count the records that equal the last one, from its timestamp on | One record with a stamp far ahead would make every nightly save read the log from there |
 | Make the cut uncertain for good if the records are not found | Its doubt is the whole mirror, so a lifetime's budget would never be safe again |
 
-**What is left.** In a topic with other partitions, or with a copy from 0.3.0, the records are not found. The load then says that timestamps decide, and the time stays in doubt until `weir accept`.
+**What is left.** In a topic with other partitions, or with a copy from 0.3.0, the records are not found. The load then says that timestamps decide, and the time stays in doubt until `weir accept`. [It is now refused](mirror-without-its-place.md).
 
 **Cost.** A save reads about 64 records of each partition of an input that producers stamp. If it may not, it warns and goes on.
 

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -195,6 +196,18 @@ public final class InputSettingsWatcher {
   /** Its proven partition count of a few seconds ago, or 0 at first. For any thread. */
   public int partitions() {
     return partitions;
+  }
+
+  /** Asks now, about any source's topic. It is false if there is no answer. For any thread. */
+  public boolean isDeleted(String input) {
+    try {
+      await(admin.describeTopics(List.of(input), new CountOnly(ANSWER_MS)).allTopicNames());
+      return false;
+    } catch (UnknownTopicOrPartitionException deleted) {
+      return true;
+    } catch (TimeoutException unanswered) {
+      return false;
+    }
   }
 
   /** Looks at the settings now. Windows by arrival do without them if they are hidden. */

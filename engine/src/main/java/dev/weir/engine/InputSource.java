@@ -46,6 +46,11 @@ public interface InputSource extends AutoCloseable {
     return -1;
   }
 
+  /** Whether the brokers agree that an input topic does not exist. It may wait a second. */
+  default boolean isDeleted(String topic) {
+    return false;
+  }
+
   @Override
   default void close() {}
 }

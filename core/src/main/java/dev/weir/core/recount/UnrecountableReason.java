@@ -10,7 +10,7 @@ public enum UnrecountableReason {
   INPUT_LOST(
       "the log has lost some of its input, or holds events that no broker stamped in time; the"
           + " topic may have been truncated, compacted or created again"),
-  TOO_LARGE("it has more groups or longer names than can be kept exactly"),
+  TOO_LARGE("it has more groups, longer names or a larger table than can be kept exactly"),
   NO_DECISION("the record of which offsets its result covered is gone from the decisions topic"),
   AFTER_STRAGGLERS(
       "a broker with a slow clock stamped events inside a pane that was already final, so"

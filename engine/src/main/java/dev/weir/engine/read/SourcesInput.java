@@ -123,6 +123,11 @@ public final class SourcesInput implements InputSource {
   }
 
   @Override
+  public boolean isDeleted(String topic) {
+    return setup.settings().isDeleted(topic);
+  }
+
+  @Override
   public synchronized void close() {
     isClosed = true;
     opened.values().forEach(InputSource::close);

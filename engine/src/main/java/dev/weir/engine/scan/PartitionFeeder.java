@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Feeds a {@link CompletenessCheckedRead} from the input topic, in steps of a millisecond or two of
@@ -42,6 +43,10 @@ final class PartitionFeeder implements AutoCloseable {
 
   private static final long RETRY_MS = 50;
 
+  /** It asks this often whether a partition with no leader still has a topic. */
+  private static final long LEADERLESS_NS = 2_000_000_000;
+
+  private final InputSource source;
   private final InputConnection input;
   private final InputLog log;
 
@@ -58,6 +63,7 @@ final class PartitionFeeder implements AutoCloseable {
 
   /** It gives up on a read when it has tried for {@code patienceMs} without getting anywhere. */
   PartitionFeeder(InputSource source, Job job, long patienceMs) {
+    this.source = source;
     input = source.connect();
     input.fetchAs(FetchPriority.SPARE);
     log = input.log();
@@ -98,7 +104,13 @@ final class PartitionFeeder implements AutoCloseable {
       return;
     }
     input.exchange(RETRY_MS);
+    long asked = stuckNs / LEADERLESS_NS;
     stuckNs += System.nanoTime() - beganNs;
+    if (stuckNs / LEADERLESS_NS > asked
+        && log.leaderOf(read.range().partition()).isEmpty()
+        && source.isDeleted(inHand().topic())) {
+      throw new UnknownTopicOrPartitionException("Topic " + inHand().topic() + " has been deleted");
+    }
     if (stuckNs > EARLIER_RECORD_PATIENCE_NS && read.skipToStartIfEmpty()) {
       uncheckedStart = Optional.empty();
       lastEpoch = EventBatch.UNKNOWN_EPOCH;

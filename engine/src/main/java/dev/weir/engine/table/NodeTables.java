@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -132,6 +133,9 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
   /** By id, the tables that only finished versions have, with the start of their last pane. */
   private volatile Map<String, Long> dropped = Map.of();
 
+  /** Those of them that did not fit. Reading one again would only fill the heap again. */
+  private final Set<String> outgrown = ConcurrentHashMap.newKeySet();
+
   public NodeTables(NodeContext context) {
     this.context = context;
     offer = RowsOfPanes.offer(context.compiled().job().namespace(), this);
@@ -157,6 +161,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
       needed.forEach(table -> lastPanesMs.remove(idOf(table)));
       dropped = lastPanesMs;
       past.keySet().removeAll(dropped.keySet());
+      outgrown.retainAll(dropped.keySet());
       needed.forEach(this::keep);
     }
     dropped.forEach(
@@ -164,6 +169,9 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
           Kept old = kept.get(id);
           if (old != null
               && (old.keeper.history().settledMs() >= lastMs || old.keeper.isTooLarge())) {
+            if (old.keeper.isTooLarge()) {
+              outgrown.add(id);
+            }
             kept.remove(id).close();
           }
         });
@@ -230,6 +238,9 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     Kept live = kept.get(idOf(table));
     if (paneMs < REHEARSALS_END_MS) {
       return live == null ? new TableRows(table) : live.latest();
+    }
+    if (outgrown.contains(idOf(table))) {
+      throw new OutgrownTableException(table);
     }
     if (live == null ? isUnsettled(table, paneMs) : paneMs > live.keeper.history().settledMs()) {
       keep(table);

@@ -118,6 +118,11 @@ final class LaneInput implements AutoCloseable {
     }
   }
 
+  /** Whether a node with more heap could read the window that this one just could not. */
+  boolean lacksHeap() {
+    return byQuery.stream().anyMatch(UniqueWindows::lacksHeap);
+  }
+
   RecordSpool newSpool() {
     return new RecordSpool(input.sumsBytes / 8);
   }

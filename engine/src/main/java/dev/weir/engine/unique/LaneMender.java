@@ -15,9 +15,11 @@ import dev.weir.engine.unique.SecondReadings.Run;
 import dev.weir.engine.unique.UniqueResultLog.Move;
 import dev.weir.engine.unique.UniqueWindows.Answer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Knows which of a lane's published windows are to be read again, and writes their recounts and
@@ -33,6 +35,9 @@ final class LaneMender {
 
   /** What notices call for. It is not saved, since any publisher can work it out again. */
   private SecondReadings noticed = SecondReadings.NONE;
+
+  /** The versions whose tables do not fit this node. Their windows stay owed. */
+  private final Set<Integer> outgrown = new HashSet<>();
 
   LaneMender(LanePublisher.Shared shared, Lane lane, LaneInput input) {
     this.shared = shared;
@@ -50,16 +55,16 @@ final class LaneMender {
   /**
    * What is owed once a window has these results.
    *
-   * @param isUnwritten whether one was given up only because it could not be written in time
+   * @param isPutOff whether one was given up only for lack of time to write it, or of heap
    */
   SecondReadings owedAfter(
-      SecondReadings owed, long windowMs, List<Answer> answers, boolean isUnwritten) {
+      SecondReadings owed, long windowMs, List<Answer> answers, boolean isPutOff) {
     Job job = history().outline(history().at(windowMs));
     boolean lacksInput =
         answers.stream()
             .filter(its -> !its.isStoppedBy(UnrecountableReason.TOO_LARGE))
             .anyMatch(its -> !its.outcome().isComplete());
-    boolean needsRecount = job.recounts() != Job.Recounts.OFF && (isUnwritten || lacksInput);
+    boolean needsRecount = job.recounts() != Job.Recounts.OFF && (isPutOff || lacksInput);
     Run own = Run.ofWindow(windowMs, windowMs + job.windowLengthMs(), false);
     SecondReadings all = withShortWindow(needsRecount ? owed.plus(own) : owed, windowMs, answers);
     // Reading the windows between two joined runs parts them, so only a new run may join any.
@@ -100,6 +105,10 @@ final class LaneMender {
         earlier = new EarlierReadings(reader, context.topics(), run.fromMs() + run.lengthMs());
       }
       input.read(run.fromMs(), mostToMs, false);
+      if (input.lacksHeap()) {
+        outgrown.add(version.jobVersion());
+        return;
+      }
       readToMs = run.fromMs() + run.lengthMs();
       Run window = Run.ofWindow(run.fromMs(), readToMs, run.isCorrection());
       Optional<Position> moved = publish(version, window, position, earlier);
@@ -135,7 +144,10 @@ final class LaneMender {
       owed = owed.plus(run);
     }
     InputGaps gaps = input.gaps();
-    return owed.next(windowMs -> isBeyondDoubt(windowMs, gaps));
+    return owed.next(
+        windowMs ->
+            !outgrown.contains(history().at(windowMs).jobVersion())
+                && isBeyondDoubt(windowMs, gaps));
   }
 
   private boolean isBeyondDoubt(long windowMs, InputGaps gaps) {

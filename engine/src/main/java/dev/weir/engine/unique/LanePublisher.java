@@ -229,7 +229,8 @@ final class LanePublisher implements WorkerThread.Task {
       if (!isRight.getAsBoolean()) {
         return;
       }
-      var owed = mender.owedAfter(position.owed(), nextMs, answers, !unwritten.isEmpty());
+      boolean isPutOff = !unwritten.isEmpty() || input.lacksHeap();
+      var owed = mender.owedAfter(position.owed(), nextMs, answers, isPutOff);
       var move = new Move(lane, version, position, new Position(endMs, owed));
       Ending ending = shared.log().write(move, answers, this::awaitTurn, isRight);
       if (ending == Ending.COMMITTED) {

@@ -27,6 +27,7 @@ import dev.weir.engine.recount.RecordSpool;
 import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.recount.SpooledAnswer;
 import dev.weir.engine.scan.RangeScan;
+import dev.weir.engine.table.OutgrownTableException;
 import dev.weir.query.decode.Decoders;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -132,8 +133,15 @@ public final class UniqueWindows implements AutoCloseable {
       }
       input.forgetIds(); // Or else each window that it knows of would wait for the topic in turn.
       obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
+    } catch (OutgrownTableException e) {
+      obstacle = Optional.of(UnrecountableReason.TOO_LARGE);
     }
     return true;
+  }
+
+  /** Whether the window that it has last read needs a table that does not fit this node. */
+  boolean lacksHeap() {
+    return obstacle.equals(Optional.of(UnrecountableReason.TOO_LARGE));
   }
 
   /** Whether the window that it has last read could be read whole. */

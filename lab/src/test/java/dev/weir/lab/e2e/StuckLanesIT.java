@@ -26,12 +26,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What still holds up the queries of low priority that read one input. */
+/** What must not hold up the queries of low priority that read one input. */
 class StuckLanesIT {
   /** With their notes, about twice as many as the node has room for. */
   private static final int ROWS = 25_000;
@@ -60,11 +58,8 @@ class StuckLanesIT {
 
   @TempDir private Path folder;
 
-  /** The lane has the old table loaded again and again, which can end so small a node. */
+  /** To load the old table again and again could end so small a node. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: LANE-1, a table that outgrew the heap holds up later versions too",
-      withExceptions = {AssertionError.class, ConditionTimeoutException.class})
   void aQueryGoesOnOnceItsTableHasFewerColumnsAndFitsAgain() throws Exception {
     try (Site site = new Site(folder, "4s", JOB);
         Admin admin = site.kafka().admin();
@@ -97,11 +92,7 @@ class StuckLanesIT {
     }
   }
 
-  /** A lane's own patience is 30 s, and only then does it ask whether the topic exists. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: LANE-2, a read waits out its patience for a topic that was deleted",
-      withExceptions = AssertionError.class)
   void aReadEndsWhenItsTopicIsDeleted() throws Exception {
     try (Site site = new Site(folder);
         Admin admin = site.kafka().admin()) {
