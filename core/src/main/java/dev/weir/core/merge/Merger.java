@@ -119,6 +119,11 @@ public final class Merger {
     windows.sourcesHave(found);
   }
 
+  /** Tells it whether Kafka can replace any of the input's leaders, which is worth waiting for. */
+  public void inputIsReplicated(boolean isReplicated) {
+    due.inputIsReplicated(isReplicated);
+  }
+
   /** Tells it that the input has transactions, though readers may have skipped all of them. */
   public void inputHasTransactions() {
     if (windows.ledger.outliers().emptyShare() == 0) {
@@ -366,6 +371,11 @@ public final class Merger {
   /** How many strata its windows have beyond those that it studies one by one. */
   public int tailStrata() {
     return running.tailStrata();
+  }
+
+  /** How many partials drafts have thrown away the sums of, since the last call. */
+  public int takeAddedInVain() {
+    return running.takeAddedInVain();
   }
 
   /** Whether its windows have so many groups that a close is short of CPU. */
