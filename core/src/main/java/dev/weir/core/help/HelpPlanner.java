@@ -1,5 +1,9 @@
 package dev.weir.core.help;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import dev.weir.core.help.ReaderRoster.Claim;
 import dev.weir.core.help.TaskBook.Given;
 import dev.weir.core.job.HelpSchedule;
@@ -10,12 +14,14 @@ import dev.weir.core.slice.Gap;
 import dev.weir.core.slice.HelpTask;
 import dev.weir.core.slice.ShardGaps;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -71,6 +77,9 @@ public final class HelpPlanner {
 
   /** A reader that still owes some offsets, and the owner that may yet send them itself. */
   private record Debtor(String reader, String owner) {}
+
+  /** More that are late at once share a cause, such as a broker, which a helper would meet too. */
+  private static final int PARTITIONS_FOR_EACH_OF_A_FEW = 8;
 
   private record Reported(ShardGaps gaps, long atMs) {}
 
@@ -239,8 +248,8 @@ public final class HelpPlanner {
   }
 
   /**
-   * Whether a rescue is to be called off. During a close both the owner and the helper go on, since
-   * either may be too late, until the owner is done.
+   * Whether a rescue is to be called off. From the close on, both the owner and the helper go on
+   * until the owner is done, since either may be too slow.
    */
   private boolean isOwnerBack(Given given) {
     if (!given.task().isRescue()) {
@@ -249,7 +258,7 @@ public final class HelpPlanner {
     long windowMs = given.task().windowMs();
     for (Claim owner : roster.owners(given.task().gap().partition())) {
       if (owner.at().owesFrom(windowMs) != Gap.END) {
-        return !isClosing(windowMs);
+        return nowMs < times.rescueFromMs(windowMs);
       } else if (owner.node().equals(given.standsInFor)) {
         return true;
       }
@@ -271,10 +280,8 @@ public final class HelpPlanner {
       return;
     }
     int count = Math.max(partitions, roster.partitions());
-    for (int p = 0; p < count; p++) {
-      if (!roster.owners(p).isEmpty()) {
-        continue;
-      }
+    BitSet owned = roster.owned();
+    for (int p = owned.nextClearBit(0); p < count; p = owned.nextClearBit(p + 1)) {
       Optional<Claim> last = roster.furthest(p);
       Checkpoint start = Checkpoint.startOf(windowMs);
       Checkpoint from = last.map(claim -> start.orFurther(claim.at())).orElse(start);
@@ -305,15 +312,33 @@ public final class HelpPlanner {
     for (Reported each : shards.values()) {
       each.gaps().gaps().forEach(gap -> lacking.merge(gap, each.gaps().readToMs(), Math::max));
     }
+    Set<Long> heldUp = heldUpByAFew(lacking.keySet());
     lacking.forEach(
         (gap, readToMs) -> {
-          long until = Math.min(owedFrom(gap, readToMs), book.underWayFrom(gap, readToMs));
+          long owedFrom = owedFrom(gap, readToMs, !heldUp.contains(gap.windowMs()));
+          long until = Math.min(owedFrom, book.underWayFrom(gap, readToMs));
           if (until > gap.from()
               && vainAttempts(gap) < MOST_ATTEMPTS
               && !book.awaitsOtherRescuers(gap, readToMs)) {
             handOut(contested(gap), until);
           }
         });
+  }
+
+  /**
+   * The late windows that lack only a few partitions, while the readers have time. Their owners are
+   * alive but crawl, and a late window would wait for them for as long as they send anything.
+   */
+  private Set<Long> heldUpByAFew(Set<Gap> lacking) {
+    if (onlyMends || !room.hasTime() || roster.isKafkaSlow()) {
+      return Set.of();
+    }
+    Map<Long, Set<Integer>> byWindow =
+        lacking.stream()
+            .filter(gap -> times.schedule().isLate(gap.windowMs(), nowMs))
+            .collect(groupingBy(Gap::windowMs, mapping(Gap::partition, toSet())));
+    byWindow.values().removeIf(its -> its.size() * PARTITIONS_FOR_EACH_OF_A_FEW > partitions);
+    return byWindow.keySet();
   }
 
   private long vainAttempts(Gap gap) {
@@ -411,8 +436,12 @@ public final class HelpPlanner {
     return (double) tasks.stream().mapToLong(HelpTask::offsets).sum() < SPARE_SHARE * spare;
   }
 
-  /** The first offset of a gap's window that the partition's owner, or its next, is to send. */
-  private long owedFrom(Gap gap, long readToMs) {
+  /**
+   * The first offset of a gap's window that the partition's owner, or its next, is to send.
+   *
+   * @param waitsForOwner whether to count what it has yet to read, or only what it has just sent
+   */
+  private long owedFrom(Gap gap, long readToMs, boolean waitsForOwner) {
     List<Claim> claims = roster.owners(gap.partition());
     if (claims.isEmpty() && !book.hasDeliveredTail(gap)) {
       claims = roster.furthest(gap.partition()).stream().toList();
@@ -424,7 +453,8 @@ public final class HelpPlanner {
     for (Claim claim : claims) {
       // The shard may have yet to read the partial that moved the checkpoint.
       boolean isOnItsWay = gap.isTail() && claim.movedMs() >= readToMs;
-      from = Math.min(from, isOnItsWay ? Gap.START : claim.at().owesFrom(gap.windowMs()));
+      long owed = waitsForOwner ? claim.at().owesFrom(gap.windowMs()) : Gap.END;
+      from = Math.min(from, isOnItsWay ? Gap.START : owed);
     }
     return from;
   }

@@ -3,6 +3,7 @@ package dev.weir.core.help;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.Checkpoint;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -213,6 +214,17 @@ final class ReaderRoster {
       }
     }
     return owners;
+  }
+
+  /** The partitions that have any {@link #owners}. */
+  BitSet owned() {
+    BitSet owned = new BitSet();
+    for (Heard heard : nodes.values()) {
+      if (isAlive(heard.status().node())) {
+        heard.status().checkpoints().keySet().forEach(owned::set);
+      }
+    }
+    return owned;
   }
 
   /** The claim that has got furthest in a partition, whether or not its node still reads that. */

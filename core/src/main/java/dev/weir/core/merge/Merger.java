@@ -179,7 +179,9 @@ public final class Merger {
     if (schedule.isLate(windowMs, nowMs)) {
       due.sawProgress(nowMs);
     }
-    if (isNew && addsAtOnce(windowMs, nowMs)) {
+    // Each look goes over all partials that wait, so a long window is looked at once for a fetch.
+    boolean isLeftToNextStep = hasLongWindows() && windowMs == schedule.liveWindow(nowMs);
+    if (isNew && !isLeftToNextStep && addsAtOnce(windowMs, nowMs)) {
       addWhatIsSure(windowMs, nowMs);
     }
     return true;

@@ -220,6 +220,43 @@ class HelpPlannerTest {
   }
 
   @Test
+  void aLateWindowIsNotLeftToAnOwnerThatCrawls() {
+    lateWindowLacks(0);
+
+    assertThat(tasksOf("done")).isEqualTo(Map.of(0, READING));
+  }
+
+  @Test
+  void unlessManyPartitionsAreAsLate() {
+    lateWindowLacks(0, 1, 2, 3, 4);
+
+    assertThat(plans).allMatch(orders -> orders.orders().isEmpty());
+  }
+
+  /** Of sixteen partitions, some have an owner that reports and gets nowhere. */
+  private void lateWindowLacks(int... partitions) {
+    planner.inputHas(16);
+    var calm = new ReaderStatus.Work(new ReaderLoad(1, 1000, 1, 0, 0), true, List.of(), List.of());
+    var others = node("done", FINISHED, IntStream.range(partitions.length, 16).toArray());
+    var done = new ReaderStatus("done", 1, others.checkpoints(), calm, SaveDelay.NONE);
+    var slow = new ReaderStatus("slow", 0, node("slow", READING, partitions).checkpoints());
+    List<Gap> tails = IntStream.of(partitions).mapToObj(p -> READING.gapTo(p, Gap.END)).toList();
+    for (long ms = 400; ms < 3000; ms += 100) {
+      planner.hear(new ShardGaps(0, CLOSE_MS + ms, tails), CLOSE_MS + ms);
+      rounds(ms, ms + 100, slow, done);
+    }
+  }
+
+  @Test
+  void aRescueGoesOnPastTheCutoffWhileItsOwnerStillOwes() {
+    rounds(-900, -400, node("frozen", READING, 0), node("done", FINISHED, 1));
+    rounds(-400, 500, node("done", FINISHED, 1));
+    rounds(500, 3000, node("frozen", READING, 0), node("done", FINISHED, 1));
+
+    assertThat(tasksOf("done")).containsOnlyKeys(0);
+  }
+
+  @Test
   void aTailIsHandedOutOnlyOnceTheShardHasReadAllThatItsOwnerSent() {
     Gap tail = READING.gapTo(0, Gap.END);
     rounds(300, 400, node("a", FINISHED, 0));
