@@ -119,6 +119,11 @@ public final class Merger {
     windows.sourcesHave(found);
   }
 
+  /** Tells it whether Kafka can replace any of the input's leaders, which is worth waiting for. */
+  public void inputIsReplicated(boolean isReplicated) {
+    due.inputIsReplicated(isReplicated);
+  }
+
   /** Tells it that the input has transactions, though readers may have skipped all of them. */
   public void inputHasTransactions() {
     if (windows.ledger.outliers().emptyShare() == 0) {
@@ -174,7 +179,9 @@ public final class Merger {
     if (schedule.isLate(windowMs, nowMs)) {
       due.sawProgress(nowMs);
     }
-    if (isNew && addsAtOnce(windowMs, nowMs)) {
+    // Each look goes over all partials that wait, so a long window is looked at once for a fetch.
+    boolean isLeftToNextStep = hasLongWindows() && windowMs == schedule.liveWindow(nowMs);
+    if (isNew && !isLeftToNextStep && addsAtOnce(windowMs, nowMs)) {
       addWhatIsSure(windowMs, nowMs);
     }
     return true;
