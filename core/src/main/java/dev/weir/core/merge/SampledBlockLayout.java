@@ -109,7 +109,7 @@ final class SampledBlockLayout {
 
   // Indexed by the partial's position in the window's sums.
   private final int[][] readerSlots;
-  
+
   /** By the same, and then by partition. Null where the partial has no range. */
   private final Part[][] partitionParts;
 
@@ -127,7 +127,9 @@ final class SampledBlockLayout {
     for (int place = 0; place < partials.size(); place++) {
       enter(partials.get(place), place, byReader, byPartition);
     }
-    usualLength = BlockVarianceEstimator.meanLength(blocksOf(byReader.values().stream().flatMap(List::stream).toList()));
+    usualLength =
+        BlockVarianceEstimator.meanLength(
+            blocksOf(byReader.values().stream().flatMap(List::stream).toList()));
     byReader.values().forEach(parts -> addSeries(parts, NONE));
     exposure =
         series.stream().mapToDouble(each -> each.exposure * each.skipped).sum()
