@@ -499,7 +499,9 @@ final class LoadShedder {
    * will be exact, and a slow close is slower still. See journal/decisions/skipping-together.md.
    */
   boolean mustBeEarly(PartitionCursor cursor) {
-    return cursor.windowMs() == extrapolatedWindowMs
+    // The first readers to finish a window may be skipping in the next already.
+    return (cursor.windowMs() == extrapolatedWindowMs
+            || cursor.windowEndMs() == extrapolatedWindowMs)
         && cursor.isOwn()
         && throughput.isLongTailed()
         && isCloseSlow();

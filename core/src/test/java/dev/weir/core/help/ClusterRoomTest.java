@@ -6,6 +6,7 @@ import dev.weir.core.Toy;
 import dev.weir.core.job.HelpSchedule;
 import dev.weir.core.read.ReaderLoad;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Every reader is half busy. */
@@ -26,6 +27,23 @@ class ClusterRoomTest {
   void soDoTwoOfSix() {
     assertThat(hasRoom(6, 1)).isTrue();
     assertThat(hasRoom(6, 2)).isFalse();
+  }
+
+  @Test
+  void aSkipIsPassedOnOnlyIfNobodyHasRoomToReadItAgain() {
+    assertThat(skippedWindowMs(1000)).isZero();
+    assertThat(skippedWindowMs(2500)).isEqualTo(NOW_MS - 1000);
+  }
+
+  private static long skippedWindowMs(double arrivingPerMs) {
+    var room = new ClusterRoom(new HelpSchedule(Toy.COMPILED.job()));
+    room.judge(
+        LongStream.of(0, NOW_MS - 1000, NOW_MS - 11_000)
+            .mapToObj(windowMs -> new ReaderLoad(1, 2000, arrivingPerMs, 0, 0, windowMs))
+            .toList(),
+        false,
+        NOW_MS);
+    return room.skippedWindowMs();
   }
 
   private static boolean hasRoom(int readers, int starved) {

@@ -56,6 +56,7 @@ class OrderChangesTest {
     return new HelpOrders(
         START_MS + afterMs,
         afterMs % 2 == 0,
+        afterMs % 3 * START_MS,
         IntStream.range(fromPartition, toPartition)
             .mapToObj(p -> new HelpTask(Checkpoint.startOf(0).gapTo(p, Gap.END), 0, true, 9))
             .map(task -> new Order("helper", task))
