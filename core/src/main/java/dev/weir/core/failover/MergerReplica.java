@@ -192,6 +192,7 @@ public final class MergerReplica {
       merger = new Merger(setup.compiled(), settings, ledgerAtStart, 0, setup.startedMs());
       publisher = new ResultPublisher(merger, leadership, log, observer);
       merger.spillsTo(log.spool());
+      merger.limitDecisionsTo(log.largestRecordBytes());
       merger.windowsAreByArrivalIn(log::isByArrival);
       owedSinceMs = merger.owedSinceMs();
       leadership.caughtUp();

@@ -96,6 +96,11 @@ public interface ShardLog extends FencedLog {
 
   void holdPartials(boolean hold);
 
+  /** The most that a decision may take. */
+  default int largestRecordBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Room for a window's partials that do not fit in memory. */
   default SumsSpool spool() {
     return SumsSpool.NONE;

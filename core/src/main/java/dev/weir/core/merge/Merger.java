@@ -54,6 +54,7 @@ public final class Merger {
   private final Rehearsals rehearsals;
 
   private long transactionsCheckedToMs = Long.MAX_VALUE;
+  private int mostRatesBytes = PastStratumRates.MOST_BYTES;
   private boolean standsBy;
   private long nextOffset;
 
@@ -83,6 +84,11 @@ public final class Merger {
   /** Gives it room for the sums of partials beyond its memory. */
   public void spillsTo(SumsSpool sumsSpool) {
     memory.spillsTo(sumsSpool);
+  }
+
+  /** Tells it the largest record that the log takes. A decision is one, and half may be rates. */
+  public void limitDecisionsTo(int bytes) {
+    mostRatesBytes = Math.min(PastStratumRates.MOST_BYTES, bytes / 2);
   }
 
   /** Gives it another share of its node's heap, as in its {@link Settings}. */
@@ -437,7 +443,7 @@ public final class Merger {
 
   private Draft draft(
       long windowMs, WindowSums sums, List<MergeDecision.Used> used, boolean isWhole) {
-    sums.close(used, learner.pastRates());
+    sums.close(used, learner.pastRates(), mostRatesBytes);
     boolean isChecked = schedule.endMs(windowMs) <= transactionsCheckedToMs;
     PriorWindowEvidence priorEvidence =
         learner.priorEvidence(sums, windows.ledger.outliers(), isChecked);

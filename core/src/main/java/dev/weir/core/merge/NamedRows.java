@@ -367,6 +367,11 @@ final class NamedRows {
     return (long) Long.BYTES * nameWords * size + longNames().start(longNames.size());
   }
 
+  /** By how much the long names together exceed the longest that a row can hold. */
+  long bytesBeyondShortNames() {
+    return longNames().start(longNames.size()) - (long) RunBlock.MOST_NAME_BYTES * longNames.size();
+  }
+
   /** As {@link GroupDictionary#retain}. */
   int[] retain(IntPredicate wanted) {
     int[] kept = IntStream.range(0, size).filter(wanted).toArray();

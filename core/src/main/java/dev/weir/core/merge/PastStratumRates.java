@@ -16,8 +16,8 @@ public record PastStratumRates(List<Rate> strata) {
 
   public static final PastStratumRates NONE = new PastStratumRates(List.of());
 
-  /** A decision must fit in one Kafka record. */
-  private static final int MOST_BYTES = 4 << 20;
+  /** However large a record the log takes. */
+  static final int MOST_BYTES = 4 << 20;
 
   /**
    * One stratum's rates.
@@ -72,8 +72,8 @@ public record PastStratumRates(List<Rate> strata) {
     return home < coverage.partitions() && coverage.unread(home) > coverage.covered(home);
   }
 
-  /** Only the rates that a window needs. */
-  PastStratumRates neededBy(WindowSums sums) {
+  /** Only the rates that a window needs, or none if those take more bytes than its decision has. */
+  PastStratumRates neededBy(WindowSums sums, int mostBytes) {
     OffsetCoverage coverage = sums.coverage();
     if (IntStream.range(0, coverage.partitions()).noneMatch(p -> isMostlyUnread(coverage, p))) {
       return NONE;
@@ -82,7 +82,7 @@ public record PastStratumRates(List<Rate> strata) {
         strata.stream().filter(r -> isMostlyUnread(sums, r.stratum(), r.home())).toList();
     long bytes =
         needed.stream().mapToLong(r -> r.stratum().name().length + 4L * r.perOffset().size()).sum();
-    return bytes > MOST_BYTES ? NONE : new PastStratumRates(needed);
+    return bytes > mostBytes ? NONE : new PastStratumRates(needed);
   }
 
   void write(WireWriter out) {

@@ -35,6 +35,14 @@ public final class WindowRoom {
   private static final int TAIL_GROUP_BYTES = 32;
   private static final int TAIL_MEASURE_BYTES = 3 * Double.BYTES;
 
+  /**
+   * A name is charged for once in the table and once for each query. But buffers grow by half, an
+   * eviction and a result copy them, and the plan keeps the head's. A stratum's other charges have
+   * slack for that only if its name is short. See
+   * journal/bugs/publishing/long-names-fill-the-heap.md.
+   */
+  private static final int MORE_COPIES_OF_A_LONG_NAME = 2;
+
   private final int units;
   private final long tailBytes;
   private final int stratumBytes;
@@ -116,11 +124,10 @@ public final class WindowRoom {
     groups.forEach(Set::clear);
   }
 
-  /**
-   * The units used with a tail of so many strata, given the length of all names, the head's too.
-   */
-  long usedWith(int tailStrata, long allNameBytes) {
-    long ofNames = (allNameBytes - nameBytes) * (1 + rowBytes.length);
+  /** The units used with a tail of so many strata, given all names, the head's too. */
+  long usedWith(int tailStrata, NamedRows names) {
+    long ofLongNames = MORE_COPIES_OF_A_LONG_NAME * names.bytesBeyondShortNames();
+    long ofNames = (names.nameBytes() - nameBytes + ofLongNames) * (1 + rowBytes.length);
     return (usedBytes + tailStrata * tailBytes + ofNames) / BYTES_PER_UNIT;
   }
 

@@ -459,7 +459,7 @@ final class WindowStrata {
   }
 
   private long roomUsed() {
-    return roomOfSketches + room.usedWith(tailStrata(), names.nameBytes());
+    return roomOfSketches + room.usedWith(tailStrata(), names);
   }
 
   /** Whether it fits in another room, and would keep no more in that than it has. */

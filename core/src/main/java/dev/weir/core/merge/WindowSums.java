@@ -138,11 +138,16 @@ public final class WindowSums {
    * to be in the unread offsets.
    */
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
+    close(used, known, PastStratumRates.MOST_BYTES);
+  }
+
+  /** The same, if its decision has only so much room for the rates that it uses. */
+  void close(List<MergeDecision.Used> used, PastStratumRates known, int mostRatesBytes) {
     coverage = new OffsetCoverage(partials, used, compiled.job().bounds() == Job.Bounds.LEARNED);
     countBySource();
     strata.studyLargest();
     partitioning = new KeyPartitioningDetector(strata.head(), coverage);
-    past = known.neededBy(this);
+    past = known.neededBy(this, mostRatesBytes);
     for (PastStratumRates.Rate rate : past.strata()) {
       StratumSums sums = strata.expect(rate.stratum());
       if (sums != null) {

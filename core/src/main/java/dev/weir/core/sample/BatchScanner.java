@@ -80,6 +80,7 @@ public final class BatchScanner {
   private final long sketchedSources;
   private final long heapBytesOfRoom;
   private final Decoder decoder;
+  private final int shards;
   private final Rejects rejects;
   private final InvalidEventTally invalid;
   private final SketchRecorder[] sketches;
@@ -122,6 +123,7 @@ public final class BatchScanner {
     sketchedSources = compiled.sketchedSources();
     heapBytesOfRoom = heapBytesOfStratum(compiled);
     rejects = setup.rejects();
+    shards = setup.shards();
     decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(compiled.channels());
     invalid = new InvalidEventTally(compiled, setup.shards());
@@ -478,6 +480,11 @@ public final class BatchScanner {
 
   int roomOfSampledStrata() {
     return strata.roomUsed();
+  }
+
+  /** What long names add to the partial of an average shard, if they cannot be packed. */
+  long longNameBytesPerShard() {
+    return (certain.longNameBytes() + strata.longNameBytes()) / shards;
   }
 
   /** About how many bytes of rows and of blocks the partial holds. */

@@ -397,6 +397,10 @@ final class CertainSums {
     return strata() + table.longBytes() / NAME_BYTES_PER_ROOM;
   }
 
+  long longNameBytes() {
+    return table.longBytes();
+  }
+
   /** The share of its events that had keys. */
   double keyedShare() {
     return (double) eventsWithKeys / (double) Math.max(1, events);

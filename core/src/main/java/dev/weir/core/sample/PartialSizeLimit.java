@@ -30,8 +30,11 @@ public final class PartialSizeLimit {
 
   /** Whether a scanner's partial should be finished before it reads more. */
   public boolean isNear(BatchScanner scanner) {
-    return bytesPerRoom * scanner.roomOfSampledStrata()
-            + bytesPerCertainRoom * scanner.roomOfCertainStrata()
+    double learnedBytes =
+        bytesPerRoom * scanner.roomOfSampledStrata()
+            + bytesPerCertainRoom * scanner.roomOfCertainStrata();
+    // The last partial's names may have been short, and packed into a few bytes each.
+    return Math.max(learnedBytes, (double) scanner.longNameBytesPerShard())
             + (double) (scanner.detailBytes() + scanner.sketchWireBytes())
         > largestBytes / 2.0;
   }

@@ -76,6 +76,7 @@ final class StratumTable {
 
   private int room;
   private int roomLeft;
+  private long longNameBytes;
   private boolean isReplay;
 
   StratumTable(BatchScanner.Setup setup, ThresholdCache gates, CertainSums certain) {
@@ -100,6 +101,7 @@ final class StratumTable {
   void beginPartial(long windowMs, int room, SampleAllocation allocation, WireReader recorded) {
     this.room = room;
     roomLeft = room;
+    longNameBytes = 0;
     isReplay = recorded != null;
     beganWithCell = isReplay && hasPlainSums ? BitSet.valueOf(recorded.bytes()) : new BitSet();
     cells.beginPartial(windowMs, hasPlainSums ? room / ROOM_OF_A_CELL : room, allocation, recorded);
@@ -187,6 +189,7 @@ final class StratumTable {
       return UNKNOWN;
     }
     roomLeft -= needed;
+    longNameBytes += nameLength > CertainSums.NAME_BYTES_PER_ROOM ? nameLength : 0;
     int stratum = index.add(keys, place);
     names.add(spelt, at, nameLength);
     if (stratum == states.length) {
@@ -289,6 +292,10 @@ final class StratumTable {
 
   int roomUsed() {
     return room - roomLeft;
+  }
+
+  long longNameBytes() {
+    return longNameBytes;
   }
 
   /** What replay needs. That includes the reservoirs' states only if something rests on them. */

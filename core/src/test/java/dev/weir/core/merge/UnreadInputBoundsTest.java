@@ -175,6 +175,21 @@ class UnreadInputBoundsTest {
         .isEqualTo(draft.result());
   }
 
+  @Test
+  void aDecisionLeavesOutEarlierRatesThatWouldMakeItTooLargeForTheLog() {
+    AdJob job = job(Keys.SPREAD, Shape.STEADY, Job.Bounds.LEARNED);
+    Reading mostAreDead = (reader, step) -> reader == 0 ? 1 : 0;
+    job.next(Reading.ALL);
+    MergeDecision withRates = job.merger.decide(job.next(mostAreDead), 0);
+    int largestBytes = withRates.toBytes().length / 2;
+
+    job.merger.limitDecisionsTo(largestBytes);
+
+    assertThat(withRates.past().strata()).isNotEmpty();
+    assertThat(job.merger.decide(job.next(mostAreDead), 0).toBytes()).hasSizeLessThan(largestBytes);
+    assertThat(job.score(WINDOWS, mostAreDead).coverage()).isGreaterThan(0.95);
+  }
+
   private static Reading stopping(int atStep, double keep) {
     return (reader, step) -> reader == 0 && step >= atStep ? 0 : keep;
   }

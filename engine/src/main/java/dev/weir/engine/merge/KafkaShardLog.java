@@ -153,6 +153,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
+  public int largestRecordBytes() {
+    return context.largestPartialBytes();
+  }
+
+  @Override
   public long roundTripMs() {
     synchronized (roundTrips) {
       return roundTrips.leastMs();

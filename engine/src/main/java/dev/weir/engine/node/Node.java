@@ -287,7 +287,9 @@ public final class Node implements AutoCloseable {
         options.heap(),
         retrier.waitFor(
             "Kafka to describe the job's topics",
-            () -> ownTopics.largestBatchBytes(topics.partials(), topics.recountPartials())),
+            () ->
+                ownTopics.largestBatchBytes(
+                    topics.partials(), topics.recountPartials(), topics.decisions())),
         new BatchLimits(
             admin,
             Map.of(

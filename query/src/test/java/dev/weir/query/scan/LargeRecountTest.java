@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,21 @@ class LargeRecountTest {
 
     assertThat(partials).allMatch(each -> each.length <= largestPartialBytes);
     assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 300_000.0));
+  }
+
+  @Test
+  void partialsStillFitWhenLongNamesFollowShortOnes() {
+    largestPartialBytes = 1 << 20;
+    var random = new Random(1);
+    List<Ad> ads = new ArrayList<>(campaigns(200_000));
+    for (int n = 0; n < 30_000; n++) {
+      ads.add(new Ad(Long.toString(random.nextLong(), 36).repeat(20), "s"));
+    }
+
+    scan(0, ads);
+
+    assertThat(partials.stream().map(each -> each.length))
+        .allMatch(bytes -> bytes <= largestPartialBytes);
   }
 
   @Test

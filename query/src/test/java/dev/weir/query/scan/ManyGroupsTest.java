@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.WindowRoom;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.query.JobFile;
 import dev.weir.query.scan.Sale.Form;
@@ -76,6 +77,25 @@ class ManyGroupsTest {
       sales.add(with(sale, "x".repeat(length) + sale.shop(), sale.price()));
     }
     assertTailIsAsHead(WITH_EXTREMES, sales, partial -> false);
+  }
+
+  /** A heap dump showed each name six times or more, in a job of one query. */
+  @Test
+  void longNamesLeaveRoomForAllTheirCopies() {
+    List<Sale> sales =
+        sales(20_000, Form.UNKEYED).stream()
+            .map(sale -> with(sale, "x".repeat(300) + sale.shop(), sale.price()))
+            .toList();
+
+    List<Result> results = pipeline(COMPILED, ROOM).window(sales, () -> Budget.EXACT);
+
+    assertHonest(results, sales, bound -> true);
+    long copies = 3L * (1 + COMPILED.outputs().size());
+    assertThat(results)
+        .allSatisfy(
+            result ->
+                assertThat(300 * copies * result.answers().get(0).rows().size())
+                    .isBetween(1L, (long) ROOM * WindowRoom.BYTES_PER_UNIT));
   }
 
   @Test
