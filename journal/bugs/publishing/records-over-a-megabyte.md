@@ -21,9 +21,9 @@ The decision is in the result's transaction, and each attempt sent the same one.
 **How it showed.** When names grew from 5 bytes to 1 kB, Kafka refused a reader's partials, and the window missed input.
 
 **Cause.** `PartialSizeLimit` expects a partial's size from the last one's bytes for each unit of room. A short name packs into a few bytes, and a unit of a long one takes 64.
-A recount's scan uses the same class.
+A recount's scan uses the same class, and looked at the size only between slices of 2 MB of input. A refused partial made it give the recount up.
 
-**Fix.** The expected size is at least that of the long names, divided among the shards.
+**Fix.** The expected size is at least that of the long names, divided among the shards. A recount's slice is at most a quarter of what the topic accepts.
 
 **Cost.** Partials whose long names pack well may end sooner.
 

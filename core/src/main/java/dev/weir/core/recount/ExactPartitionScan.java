@@ -41,6 +41,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   private final boolean hasItems;
 
   private PartialSizeLimit sizeLimit = new PartialSizeLimit(Integer.MAX_VALUE);
+  private long sliceBytes = MOST_SLICE_BYTES;
   private BatchScanner scanner;
   private long position;
   private boolean started;
@@ -81,6 +82,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   /** Sets the size of the largest partial that the log accepts. */
   public void limitPartialsTo(int bytes) {
     sizeLimit = new PartialSizeLimit(bytes);
+    sliceBytes = Math.min(MOST_SLICE_BYTES, bytes / 4); // One may be added to a half-full partial.
   }
 
   /** Takes over the tables of a finished scan of the same window, which have grown to fit it. */
@@ -121,7 +123,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
       long from = batch.baseOffset();
       long bytes = 0;
       for (EventBatch.Events events = batch.open(); events.next(); ) {
-        if (bytes >= MOST_SLICE_BYTES || events.offset() - from >= sliceOffsets) {
+        if (bytes >= sliceBytes || events.offset() - from >= sliceOffsets) {
           from = events.offset();
           bytes = 0;
           ends.add(from);

@@ -18,6 +18,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.query.JobFile;
 import dev.weir.query.decode.Decoders;
 import java.lang.ref.WeakReference;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -88,13 +89,15 @@ class LargeRecountTest {
     assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 300_000.0));
   }
 
-  @Test
-  void partialsStillFitWhenLongNamesFollowShortOnes() {
+  /** The change comes at several places in a partial. */
+  @ParameterizedTest
+  @ValueSource(ints = {100_000, 110_000, 120_000})
+  void partialsStillFitWhenLongNamesFollowShortOnes(int shortNames) {
     largestPartialBytes = 1 << 20;
     var random = new Random(1);
-    List<Ad> ads = new ArrayList<>(campaigns(200_000));
-    for (int n = 0; n < 30_000; n++) {
-      ads.add(new Ad(Long.toString(random.nextLong(), 36).repeat(20), "s"));
+    List<Ad> ads = new ArrayList<>(campaigns(shortNames));
+    for (int n = 0; n < 10_000; n++) {
+      ads.add(new Ad(new BigInteger(1500, random).toString(36), "s"));
     }
 
     scan(0, ads);
