@@ -296,6 +296,9 @@ public final class PartitionCursor {
       doubted.beganAtLogStart(nowMs);
     }
     beginSpan(true);
+    if (logStart > untilOffset) {
+      suspectLoss(nowMs); // Or else mergers would go on asking for the hole.
+    }
     endRangeIfPassed();
   }
 

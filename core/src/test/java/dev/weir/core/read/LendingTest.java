@@ -181,14 +181,17 @@ class LendingTest {
   }
 
   @Test
-  void suchATaskReportsNothingIfTheLogNowBeginsAfterIt() {
+  void suchATaskReportsALossAndNoOffsetsIfTheLogNowBeginsAfterIt() {
     PartitionCursor cursor =
         borrow(new HelpTask(Gap.fromStart(window(0), 0, 10), 0, true, 1)).get(0);
 
     cursor.located(19, 20, NOW_MS);
     helper.cursorGroups().get(LIVE).sendAll();
 
-    assertThat(partials).isEmpty();
+    assertThat(partials)
+        .flatMap(Partial::spans)
+        .singleElement()
+        .matches(span -> span.lossy() && span.length() == 0 && !span.voidsWindow());
     assertThat(helper.takeProgress()).singleElement().matches(HelpTask.Progress::isFinished);
   }
 
