@@ -37,7 +37,6 @@ import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.KafkaInternalRules;
-import dev.weir.kafka.probe.TopicLeadersProbe;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,14 +53,12 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
-  private static final Duration HANDOVER_PROOF_TIME = Duration.ofSeconds(1);
 
   /** A window's partials have no bound, and the temporary folder may be small, or in memory. */
   private static final long MOST_SPOOLED_BYTES = 512 << 20;
@@ -294,7 +291,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (leader == null) {
       return;
     }
-    if (broker != null && broker.id() != leader.id() && !keepsClaimWith(leader)) {
+    if (broker != null && broker.id() != leader.id()) {
       resign();
       writer.close();
     }
@@ -306,22 +303,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
           context.compiled().job().composes()
               ? List.of(topics.panes(), topics.ledger(), topics.decisions(), topics.results())
               : List.of(topics.ledger(), topics.decisions(), topics.results()));
-    }
-  }
-
-  /**
-   * A broker that has handed the shard over in good health, as to one that is back, sends the
-   * writer on. That is quicker than a new claim.
-   */
-  private boolean keepsClaimWith(Node successor) {
-    if (!writer.holdsClaim()) {
-      return false;
-    }
-    try (var probe = new TopicLeadersProbe(context.kafka())) {
-      return KafkaFutures.await(probe.ask(context.topics().ledger(), HANDOVER_PROOF_TIME))
-          .isLedAndFollowedBy(shard, successor, broker);
-    } catch (TimeoutException unproven) {
-      return false;
     }
   }
 

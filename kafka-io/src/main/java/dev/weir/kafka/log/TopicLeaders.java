@@ -68,16 +68,6 @@ public record TopicLeaders(String topic, String topicId, Map<Integer, Term> term
     return Optional.ofNullable(terms.get(partition)).flatMap(Term::leader);
   }
 
-  /**
-   * Whether one broker leads a partition, and another follows it in sync. That other is then alive,
-   * and knows who leads.
-   */
-  public boolean isLedAndFollowedBy(int partition, Node leader, Node follower) {
-    return leaderOf(partition).filter(its -> its.id() == leader.id()).isPresent()
-        && terms.get(partition).placement().isr().stream()
-            .anyMatch(its -> its.id() == follower.id());
-  }
-
   /** -1 if there is no such partition. */
   public int epochOf(int partition) {
     return terms.containsKey(partition) ? terms.get(partition).epoch() : -1;
