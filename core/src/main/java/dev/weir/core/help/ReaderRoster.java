@@ -9,8 +9,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -52,7 +52,7 @@ final class ReaderRoster {
   private final Map<String, Heard> nodes = new HashMap<>();
 
   /** Their names, in an order that is the same for every planner. */
-  private final SortedSet<String> names = new TreeSet<>();
+  private final NavigableSet<String> names = new TreeSet<>();
 
   /** By partition, and then by node. */
   private final Map<Integer, Map<String, Claim>> claims = new HashMap<>();

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -25,10 +25,10 @@ final class RivalGroups {
   private final Map<Integer, Seen> byPartition = new HashMap<>();
 
   /** By the place of a partial that has a rival, the places of its whole group. */
-  private final Map<Integer, SortedSet<Integer>> groups = new HashMap<>();
+  private final Map<Integer, NavigableSet<Integer>> groups = new HashMap<>();
 
   /** A place in each group that has grown since it was last taken. */
-  private final SortedSet<Integer> grown = new TreeSet<>();
+  private final NavigableSet<Integer> grown = new TreeSet<>();
 
   private long rivalSpans;
 
@@ -60,7 +60,7 @@ final class RivalGroups {
     return groups.containsKey(place);
   }
 
-  private SortedSet<Integer> groupOf(int place) {
+  private NavigableSet<Integer> groupOf(int place) {
     if (!groups.containsKey(place)) {
       groups.put(place, new TreeSet<>(Set.of(place)));
       rivalSpans += all.get(place).spans().size();
@@ -68,7 +68,7 @@ final class RivalGroups {
     return groups.get(place);
   }
 
-  private void join(SortedSet<Integer> one, SortedSet<Integer> other) {
+  private void join(NavigableSet<Integer> one, NavigableSet<Integer> other) {
     if (one.size() < other.size()) {
       join(other, one);
     } else if (!one.contains(other.first())) {
@@ -86,7 +86,7 @@ final class RivalGroups {
   List<List<Partial>> takeGrown() {
     List<List<Partial>> taken = new ArrayList<>();
     while (!grown.isEmpty()) {
-      SortedSet<Integer> group = groups.get(grown.first());
+      NavigableSet<Integer> group = groups.get(grown.first());
       group.forEach(grown::remove);
       taken.add(group.stream().map(all::get).toList());
     }

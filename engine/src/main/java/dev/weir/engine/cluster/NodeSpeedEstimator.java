@@ -16,6 +16,9 @@ import java.util.function.ToDoubleFunction;
  * each other, over the same seconds. That works before a burst as well as during one. An estimate
  * changes only if it has been wrong in one direction for several windows, since among dozens of
  * nodes one is always having a bad moment.
+ *
+ * <p>Among nearly idle readers, ordinary differences do not matter. But each close waits for one
+ * that is <i>starved</i>, however little it has to read, so that one gives up most or all of it.
  */
 final class NodeSpeedEstimator {
 
@@ -44,16 +47,26 @@ final class NodeSpeedEstimator {
   private static final double OVERLOADED = 0.9;
   private static final double MOST_RATIO = 2;
 
+  /** Idle readers differ by up to three times, with the age of their compiled code. */
+  private static final double STARVED_BELOW = 0.25;
+
+  private static final double STARVED_SPEED = 0.125;
+
+  /** A starved node that has nothing to read cannot be measured, so it is then tried again. */
+  private static final int WINDOWS_UNTIL_TRIED_AGAIN = 60;
+
   private static final class Reports {
     final ArrayDeque<NodeStatus> recent = new ArrayDeque<>();
     int heard;
     int windowsOverloaded;
     int windowsMisjudged;
+    int windowsUnmeasured;
 
     /** The sum, over those windows, of the log of its measured speed over the believed one. */
     double logErrors;
 
     void endWindow(double errorRatio) {
+      windowsUnmeasured = recent.isEmpty() ? windowsUnmeasured + 1 : 0;
       long overloaded =
           recent.stream().filter(its -> its.decodedShare() < 1 || useOf(its) > OVERLOADED).count();
       windowsOverloaded = 2 * overloaded > REPORTS_COMPARED ? windowsOverloaded + 1 : 0;
@@ -147,7 +160,7 @@ final class NodeSpeedEstimator {
         // it has less to do.
         double step = reports.isSampling() ? 0.5 : 1;
         double ratio = Math.exp(step * reports.logErrors / reports.windowsMisjudged);
-        believed.put(entry.getKey(), limited(of(entry.getKey()) * ratio));
+        believed.put(entry.getKey(), limited(of(entry.getKey()) * ratio, STARVED_SPEED));
         reports.forgetErrors();
         hasChanged = true;
       }
@@ -155,8 +168,8 @@ final class NodeSpeedEstimator {
     return hasChanged;
   }
 
-  private static double limited(double speed) {
-    return Math.max(1 / MOST_RATIO, Math.min(MOST_RATIO, speed));
+  private static double limited(double speed, double least) {
+    return Math.max(least, Math.min(MOST_RATIO, speed));
   }
 
   /**
@@ -167,12 +180,45 @@ final class NodeSpeedEstimator {
   private Map<String, Double> measure() {
     List<Reports> warm = warm();
     List<Reports> sampling = warm.stream().filter(Reports::isSampling).toList();
+    Map<String, Double> speeds;
     if (mean(warm, NodeSpeedEstimator::useOf) < BUSY_ENOUGH) {
-      return Map.of();
+      speeds = amongIdle(warm);
+    } else {
+      speeds =
+          2 * sampling.size() > warm.size()
+              ? compare(sampling, NodeStatus::scanThroughput, 1)
+              : compare(warm, NodeStatus::exactThroughput, DAMPING);
+      speeds.replaceAll((node, speed) -> limited(speed, 1 / MOST_RATIO));
     }
-    return 2 * sampling.size() > warm.size()
-        ? compare(sampling, NodeStatus::scanThroughput, 1)
-        : compare(warm, NodeStatus::exactThroughput, DAMPING);
+    byNode.forEach(
+        (node, reports) -> {
+          if (isTakenAsStarved(node) && reports.windowsUnmeasured >= WINDOWS_UNTIL_TRIED_AGAIN) {
+            speeds.put(node, 1.0);
+          }
+        });
+    return speeds;
+  }
+
+  /** Names only the nodes that are starved, or no longer are. One with few events may seem slow. */
+  private Map<String, Double> amongIdle(List<Reports> warm) {
+    Map<String, Double> speeds = new HashMap<>();
+    if (!warm.isEmpty()) {
+      compare(warm, NodeStatus::exactThroughput, 1)
+          .forEach(
+              (node, speed) -> {
+                double use = mean(List.of(byNode.get(node)), NodeSpeedEstimator::useOf);
+                if (speed < STARVED_BELOW && use >= BUSY_ENOUGH) {
+                  speeds.put(node, STARVED_SPEED);
+                } else if (isTakenAsStarved(node) && speed >= 1 / MOST_RATIO) {
+                  speeds.put(node, 1.0);
+                }
+              });
+    }
+    return speeds;
+  }
+
+  private boolean isTakenAsStarved(String node) {
+    return of(node) < 1 / MOST_RATIO;
   }
 
   /** The relative speeds of some nodes, scaled so that the median node's is as believed. */
@@ -194,7 +240,7 @@ final class NodeSpeedEstimator {
     Map<String, Double> speeds = new HashMap<>();
     for (Reports peer : peers) {
       double speed = Math.exp(mean(List.of(peer), throughput) + shift);
-      speeds.put(peer.recent.element().node(), limited(speed));
+      speeds.put(peer.recent.element().node(), speed);
     }
     return speeds;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,25 @@ class RebalancePlannerTest {
     run(30, NORMAL / 10);
 
     assertThat(rebalances).isZero();
+  }
+
+  @Test
+  void butOneThatIsStarvedGivesUpItsPartitionsAndIsLaterTriedAgain() {
+    members =
+        IntStream.range(0, 30)
+            .mapToObj(
+                n -> new Member("n" + n, 1, 1, true, false, false, 0, List.of(), List.of(), "", 0))
+            .toList();
+    place();
+    speeds.put("n7", 0.05);
+    run(8, NORMAL / 2);
+    assertThat(partitionsOf("n7")).isEmpty();
+    assertThat(rebalances).isOne();
+
+    speeds.clear();
+    run(75, NORMAL / 2);
+    place();
+    assertThat(partitionsOf("n7")).isNotEmpty();
   }
 
   @Test
