@@ -179,9 +179,7 @@ public final class Merger {
     if (schedule.isLate(windowMs, nowMs)) {
       due.sawProgress(nowMs);
     }
-    // Each look goes over all partials that wait, so a long window is looked at once for a fetch.
-    boolean isLeftToNextStep = hasLongWindows() && windowMs == schedule.liveWindow(nowMs);
-    if (isNew && !isLeftToNextStep && addsAtOnce(windowMs, nowMs)) {
+    if (isNew && addsAtOnce(windowMs, nowMs)) {
       addWhatIsSure(windowMs, nowMs);
     }
     return true;
