@@ -25,6 +25,9 @@ The share of spend within ±1% did not move by more than 0.001 in any of these.
 **Method.** One real reader of one core read 100 partitions of the large load at 2M events/s, for 24 shards. A throwaway program gave three shards' mergers copies of its partials, from four windows, as those of 12 or 24 readers.
 So a shard had 71,000 rows, but fewer groups of one event than at full size. No time at full size was measured for this entry.
 
+`./weir bench groups --groups 200000 --events 6000000 --partitions 100 --shards 4 --unkeyed 0.5 --windows 3 --keep 0.4` shows it too, now that each of its ranges has odds of its own: 143 bytes became 103, and an exact row has 54.
+On real processes, one reader read 25 to 40% of four windows, and `firehose judge` found 100.0% of rows covered.
+
 ## Where a shard's close goes
 
 The same program, warm, on JDK 25 with a node's compiler settings. These are ms of one thread's CPU for one shard, on a crowded machine.
@@ -40,6 +43,9 @@ The same program, warm, on JDK 25 with a node's compiler settings. These are ms 
 A draft is about two fifths the head's blocks, a third the tail, and the rest spread thin. Laying out the ranges was a seventh, and now makes no object for a range (`SampledBlockLayout`), with the same results.
 So with three shards on two cores, skipping costs about 0.15 s of CPU. On many machines with a third of the load, a shard's write took 0.45 s against 0.28 for an exact one, and its merger was mostly idle then. **So bytes came first.**
 Ordering rows by their estimated counts, and not those read, saved 1 to 3 more bytes, and was left out.
+
+**What is left.** A cell of a partial that skipped takes 24 bytes, against 8. Four are its skipped events, which its blocks' counts nearly repeat. A cell of one event could send its odds alone. Together that is about 30%, on paper.
+A client parses 19 numbers for such a row, against 12. And a write that overruns is [still made twice](../bugs/time/written-twice.md).
 
 ## Why 12% skipped was hardly better than 61% (K-34)
 

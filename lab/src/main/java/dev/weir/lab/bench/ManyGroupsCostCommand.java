@@ -21,6 +21,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -82,6 +83,7 @@ final class ManyGroupsCostCommand implements Runnable {
 
   private final List<BatchScanner> scanners = new ArrayList<>();
   private final List<Merger> mergers = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
   private CompiledJob compiled;
   private ComposerCost composer;
   private ZipfBatches input;
@@ -96,6 +98,7 @@ final class ManyGroupsCostCommand implements Runnable {
   private long addAfterEndNs;
   private long cells;
   private long bytes;
+  private long jsonBytes;
 
   @Override
   public void run() {
@@ -120,7 +123,7 @@ final class ManyGroupsCostCommand implements Runnable {
     }
     for (int window = 0; window < windows; window++) {
       long windowMs = FIRST_WINDOW_MS + window * compiled.job().windowLengthMs();
-      scanNs = finishNs = addNs = addAfterEndNs = cells = bytes = 0;
+      scanNs = finishNs = addNs = addAfterEndNs = cells = bytes = jsonBytes = 0;
       for (int turn = 0; turn < PARTIALS_IN_A_WINDOW * SCANNERS; turn++) {
         read(windowMs, turn % SCANNERS, turn / SCANNERS);
       }
@@ -143,8 +146,9 @@ final class ManyGroupsCostCommand implements Runnable {
         input.stampFrom(windowMs - LAG_MS, compiled.job().windowLengthMs());
       }
       EventBatch batch = input.next(positions[partition]);
-      positions[partition] = batch.nextOffset() + skippedAfterABatch();
-      scanNs += time(() -> scan(scanner, partition, batch));
+      long skipped = skippedAfterABatch();
+      positions[partition] = batch.nextOffset() + skipped;
+      scanNs += time(() -> scan(scanner, partition, batch, skipped));
       if (n % (batches / BLOCKS_IN_A_PARTIAL + 1) == 0) {
         scanNs += time(scanner::endBlock);
       }
@@ -190,18 +194,21 @@ final class ManyGroupsCostCommand implements Runnable {
             .toList());
   }
 
-  private void scan(BatchScanner scanner, int partition, EventBatch batch) {
-    if (skippedAfterABatch() == 0) {
+  private void scan(BatchScanner scanner, int partition, EventBatch batch, long skipped) {
+    if (skipped == 0) {
       scanner.read(partition, batch, !sampled);
     } else {
       scanner.readInRange(partition, batch, !sampled);
-      scanner.endRange(partition, batch.baseOffset(), BATCH_EVENTS, skippedAfterABatch());
+      scanner.endRange(partition, batch.baseOffset(), BATCH_EVENTS, skipped);
     }
   }
 
-  /** A real range has many batches, so none is cut, which would keep it from the fast path. */
+  /**
+   * A real range has many batches, so none is cut, which would keep it from the fast path. Each has
+   * odds of its own. If all had the same, rows would repeat each other far more than real ones do.
+   */
   private long skippedAfterABatch() {
-    return Math.round(BATCH_EVENTS * (1 - keep) / keep);
+    return Math.round(BATCH_EVENTS * (1 - keep) / keep * random.nextDouble(0.5, 1.5));
   }
 
   private void send(BatchScanner.Output output, List<Partial> sent) {
@@ -223,7 +230,7 @@ final class ManyGroupsCostCommand implements Runnable {
       rows += result.answers().get(0).rows().size();
       var parts = ResultParts.of(compiled.job(), shards, result, List.of(false));
       blocksNs += time(() -> ResultSender.discard(parts, new ResultLayout(false, "lz4")));
-      jsonNs += time(() -> ResultSender.discard(parts, new ResultLayout(true, "lz4")));
+      jsonNs += time(() -> jsonBytes += ResultSender.discard(parts, new ResultLayout(true, "lz4")));
     }
     if (compose != null) {
       print("%s", composer.add(mergers.stream().map(m -> m.draft(windowMs).result()).toList()));
@@ -241,7 +248,7 @@ final class ManyGroupsCostCommand implements Runnable {
     print(
         "%.0f rows of %.2f cells; reader ns an event: %.0f to scan, %.0f to send; merger ns a row:"
             + " %.0f to add (%.0f after the end), %.0f to close, %.0f as blocks, %.0f as JSON,"
-            + " %.0f to plan; %.1f bytes a row sent",
+            + " %.0f to plan; %.1f bytes a row sent, and %.1f published as JSON",
         rows,
         cells / rows,
         (double) scanNs / eventsScanned(),
@@ -252,7 +259,8 @@ final class ManyGroupsCostCommand implements Runnable {
         blocksNs / rows,
         jsonNs / rows,
         planNs / rows,
-        bytes / rows);
+        bytes / rows,
+        jsonBytes / rows);
     if (weighs) {
       mergers.clear();
       long withReaders = heapBytes();
