@@ -59,6 +59,7 @@ class StuckLanesIT {
   @TempDir private Path folder;
 
   /** To load the old table again and again could end so small a node. */
+  @Test
   void aQueryGoesOnOnceItsTableHasFewerColumnsAndFitsAgain() throws Exception {
     try (Site site = new Site(folder, "4s", JOB);
         Admin admin = site.kafka().admin();
@@ -91,6 +92,7 @@ class StuckLanesIT {
     }
   }
 
+  @Test
   void aReadEndsWhenItsTopicIsDeleted() throws Exception {
     try (Site site = new Site(folder);
         Admin admin = site.kafka().admin()) {
@@ -119,38 +121,6 @@ class StuckLanesIT {
         assertThat(thrown instanceof TimeoutException).as("%s", thrown).isFalse();
       } finally {
         ticking.abandon();
-      }
-    }
-  }
-
-  @Test
-  void trial() throws Exception {
-    try (Site site = new Site(folder, "4s", JOB.replace("priority: low", "deadline: 2s"));
-        Admin admin = site.kafka().admin();
-        var producer = Impressions.producer(Map.of())) {
-      site.createInput(1, "LogAppendTime");
-      String table = site.input() + "_campaigns";
-      var settings = Map.of("cleanup.policy", "compact", "message.timestamp.type", "LogAppendTime");
-      admin.createTopics(List.of(new NewTopic(table, 1, (short) 1).configs(settings))).all().get();
-      site.limitHeap("256m");
-      ChildProcess node = site.startNodeOn(FreePorts.free());
-      site.awaitWindows(all -> all.stream().anyMatch(its -> its.query().equals("report")));
-      for (int row = 0; row < ROWS; row++) {
-        String value = "{\"owner\":\"o\",\"notes\":\"%d%s\"}".formatted(row, "n".repeat(4000));
-        var unused = producer.send(new ProducerRecord<>(table, "c" + row, value));
-      }
-      await().atMost(Site.PATIENCE).until(() -> node.output().contains("has outgrown"));
-      site.awaitWindowsPast(System.currentTimeMillis() + 3 * Site.WINDOW_MS);
-      long atMs = producer.send(new ProducerRecord<>(site.input(), "{\"campaign\":\"c1\"}")).get().timestamp();
-      long fromMs = atMs / Site.WINDOW_MS * Site.WINDOW_MS;
-      site.awaitWindowsPast(atMs + 2 * Site.WINDOW_MS).stream().filter(its -> its.windowStart() == fromMs).forEach(its -> System.out.println("TRIAL " + its.line()));
-      node.stop(Site.PATIENCE);
-      site.limitHeap("1g");
-      site.startNodeOn(FreePorts.free());
-      site.awaitBacklogAndWindowsPast(System.currentTimeMillis() + 20_000);
-      for (String command : List.of("bill --query pacing", "bill --query report", "recount --query report", "replay")) {
-        var run = site.start(command, "--namespace", site.topics().namespace(), "--from", fromMs, "--to", fromMs + 1);
-        System.out.println("TRIAL " + command + " exit " + run.awaitExit(Site.PATIENCE) + " " + run.output().replace('\n', '|'));
       }
     }
   }

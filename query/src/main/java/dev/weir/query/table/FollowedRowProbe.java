@@ -33,10 +33,6 @@ public record FollowedRowProbe(
   public FieldFormula inPane(long startMs, Map<Object, Object> shared) {
     RowsOfPanes.Finder finder = RowsOfPanes.finderOf(table);
     long rowsMs = finder.rowsMs(table, startMs);
-    if (Thread.currentThread().getName().startsWith("weir-reader")
-        && finder.readiness(table, rowsMs) != RowsOfPanes.Readiness.READY) {
-      return new FollowedRowProbe(table, inputs, scales);
-    }
     return among(
         (TableRows) shared.computeIfAbsent(table, any -> finder.find(table, rowsMs)), rowsMs);
   }
@@ -58,9 +54,6 @@ public record FollowedRowProbe(
 
   @Override
   public Object evaluate(Object[] fields) {
-    if (rows == null) {
-      throw new IllegalArgumentException("the rows of its table are not known yet");
-    }
     Object[] key = new Object[inputs.size()];
     for (int part = 0; part < key.length; part++) {
       Object value = fields[inputs.get(part)];

@@ -23,16 +23,10 @@ public final class TableReadyGate implements DecodeGate {
   public TableReadyGate(Job job, DecodeGate other) {
     tablesBySource =
         IntStream.range(0, job.sources().count())
-            .mapToObj(source -> FollowedTable.neededBy(job, source).stream().filter(table -> isJoinedByAll(job, source, table)).toList())
+            .mapToObj(source -> FollowedTable.neededBy(job, source))
             .toList();
     readyMs = tablesBySource.stream().mapToLong(any -> Long.MIN_VALUE).toArray();
     this.other = other;
-  }
-
-  private static boolean isJoinedByAll(Job job, int source, FollowedTable table) {
-    return job.queries().stream()
-        .filter(query -> Sources.has(job.sourcesOf(query), source))
-        .allMatch(query -> FollowedTable.joinedBy(job, query).contains(table));
   }
 
   @Override
