@@ -41,4 +41,17 @@ Windows whose input had expired do not count, or a lane that trails the log's st
 The third load ran for 140 s between two of 20,000 events/s, with `--keep-seconds 40` and a heap of 2 GB. The log warned when the lane was 31 s behind, and `weir status` exited 1.
 It fell 152 s behind. Twelve windows then came within 2 s, as `missing_input` with no rows, and every later one was exact.
 
+Five live windows were late in that run, while `weir check` and `weir status` starved the broker's core. So it says nothing of isolation.
+
+## Beside live results (K-41)
+
+The third load ran alone, with a heap of 2 GB, once with the query and once without.
+
+| | Pacing's delay | Longest pause of the collector |
+|---|---|---|
+| With a lane that was losing ground, 10 windows | 0.6 to 1.4 s, and none late | 0.53 s |
+| Without, 3 windows that no build disturbed | 0.5 to 0.8 s | 0.21 s |
+
+So the isolation is not whole. The lane's CPU gives way, but its rows fill the heap that live merging shares. The cause of the delay was not confirmed, and a larger heap may pause for longer.
+
 **Tests.** `LanePaceTest` and `LaneAdviceTest`.
