@@ -394,7 +394,7 @@ final class LoadShedder {
       long least = cursor.knowsWindowEnd() ? 1 + (long) cursor.growth.batchOffsets() : 1;
       long length = isStale || skips ? least : 1 + (long) quota;
       if (mustBeEarly(cursor) && cursor.knowsWindowEnd()) {
-        length = Math.min(length, passable + least);
+        length = Math.min(length, (long) cursor.leftOfWindow() + least);
       }
       return new Turn(length, length);
     }
@@ -499,7 +499,9 @@ final class LoadShedder {
    * will be exact, and a slow close is slower still. See journal/decisions/skipping-together.md.
    */
   boolean mustBeEarly(PartitionCursor cursor) {
-    return cursor.windowMs() == extrapolatedWindowMs
+    // The first readers to finish a window may be skipping in the next already.
+    return (cursor.windowMs() == extrapolatedWindowMs
+            || cursor.windowEndMs() == extrapolatedWindowMs)
         && cursor.isOwn()
         && throughput.isLongTailed()
         && isCloseSlow();
