@@ -8,3 +8,8 @@ Then, at 8M events/s, are 250 nodes on time, and which cost grows with their num
 ## The second run
 
 **Question,** written before it. With rivals chosen group by group, do a thousand nodes that join under 8M events/s publish every window whole and on time, and if not, which step has the time?
+
+## The third run
+
+**Questions,** written before it. At full size and after the changes: is a job that starts under load on time from its second window? What does a zone's death in a burst cost? Are 24 and 12 readers on time?
+A third of the load has a third of the partials, and few readers to be slow.
