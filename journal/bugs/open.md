@@ -53,7 +53,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
 | K-28 | Every start parses every version |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
-| K-36 | With stock timeouts, [Kafka's own stalls](../runs/a-dead-broker.md) at a broker's death and at its return make up to three windows late |
+| K-36 | A stock controller's death [makes two windows late](../runs/a-dead-broker.md), which is Kafka's own time. A broker's return at a close can spoil another |
 | K-44 | `regions=all` is stale with very many groups |
 | K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md), if it saw no record that Kafka still has. The log then looks as it would after a restore |
 | K-21 | All roles share one principal |

@@ -39,7 +39,8 @@ The rig asked for that election itself, from 0.1 s before a close to 0.3 s after
 | `weir kafka` | 12 | **2.3; 2.3;** 1.6 | 0.8; 0.7; not read |
 | `weir kafka` | 4 | 1.3; 1.0; 0.9 | Not read |
 
-With stock brokers the load's writes stalled for most of that time too, so it is Kafka's. Followers wait `replica.fetch.backoff.ms` if they ask the new leader too soon, and `weir doctor` now names that setting.
+With stock brokers the load's writes stalled for most of that time too, so it is Kafka's. Away from a close they stalled for 1.1 s, twice. Followers wait `replica.fetch.backoff.ms`, which is 1 s, if they ask the new leader too soon, and `weir doctor` now names that setting.
+But with it at 100 ms, on a busier machine, two returns still took 3.5 and 2.9 s, with writes of 1.7 and 1.4 s. So the starting broker's want of CPU counts too, and the setting's gain was not shown.
 With 12 shards the cores were full, and a claim took 1.0 to 1.3 s on the cold broker. **So a return at a close can still make a second window late.**
 
 **A wrong guess:** that this claim could be saved. `924d9e52e` kept the writer if the old leader was proven to be in sync. No shard claimed, but the first write then had to connect and find its coordinator,

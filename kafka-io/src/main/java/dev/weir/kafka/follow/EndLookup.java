@@ -17,6 +17,11 @@ import org.apache.kafka.common.Node;
 /** Asks a partition's proven leader for its end, and looks out for a new leader while it waits. */
 final class EndLookup {
 
+  /**
+   * A dead leader fails each question at once, and every question is put to the other brokers too.
+   */
+  private static final long ASKS_AGAIN_NS = Duration.ofMillis(100).toNanos();
+
   private final BrokerClient brokers;
   private boolean hasBeenAnswered;
 
@@ -31,10 +36,14 @@ final class EndLookup {
             : OffsetRequests.ofUncommitted(brokers);
     Map<Integer, Long> ends = new HashMap<>();
     Set<Node> asked = new HashSet<>();
+    Map<Node, Long> askedNs = new HashMap<>();
     Consumer<BrokerClient.Leader> ask =
         leader -> {
           brokers.doubt(leader.node());
-          if (asked.add(leader.node())) {
+          long nowNs = System.nanoTime();
+          long sinceNs = nowNs - askedNs.getOrDefault(leader.node(), nowNs - ASKS_AGAIN_NS);
+          if (sinceNs >= ASKS_AGAIN_NS && asked.add(leader.node())) {
+            askedNs.put(leader.node(), nowNs);
             var questions = List.of(new Question(partition, leader.epoch(), 0));
             Consumer<Map<Integer, Long>> hear =
                 found -> {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
+import dev.weir.kafka.follow.BatchFollower;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.produce.Producers;
 import java.io.IOException;
@@ -80,6 +81,23 @@ class OneBadBrokerTest extends ThreeStubBrokers {
       assertThatThrownBy(() -> Transactions.fence(producer)).isInstanceOf(TimeoutException.class);
     } finally {
       producer.close(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void aLeaderThatFailsAtOnceIsNotAskedForItsEndInATightLoop() {
+    try (var follower = new BatchFollower(kafka, TOPIC, new long[1], (batch, any) -> {})) {
+      assertThat(follower.end(0, IsolationLevel.READ_COMMITTED, LONG)).isEqualTo(10);
+      brokers.get(0).belief = Belief.ledBy(0, 0, 0, 1, 2);
+      brokers.get(0).beforeListing = requests::incrementAndGet;
+      long beganNs = System.nanoTime();
+
+      assertThatThrownBy(
+              () -> follower.end(0, IsolationLevel.READ_COMMITTED, Duration.ofSeconds(2)))
+          .isInstanceOf(TimeoutException.class);
+
+      long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNs);
+      assertThat((long) requests.get()).isBetween(1L, tookMs / 100 + 2);
     }
   }
 
