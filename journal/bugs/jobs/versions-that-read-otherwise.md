@@ -67,3 +67,12 @@ The tests are in `ReadingChangeTest`, `LateEventAccountTest.soMayOneWhoseDecimal
 | The same after a proto2 field got another `default`, or an enum a new first alias | Schemas were compared by numbers, types and the set of names | Defaults, and the name that each number is read as, are compared too |
 
 The tests are in `ReadingChangeTest`, whose two rows for an added and a removed key expected the bug. `LateEventAccountTest.orAgainstAny…` dropped its groups by removing the key, and now has no key in either version.
+
+## Found by a third test
+
+| Seen | Cause | Fix |
+|---|---|---|
+| After `max` was raised or `values` grew, 100 late events that only the new version allows degraded the total, but the bill exited 0 with half | The search used the bill's own version, found them invalid, and counted only valid events | It counts an invalid event as late if its time is in the bill and it may pass the WHERE (`ExactTally.countLate`). That needs no comparison of versions |
+| The same after a field got another `path` or `unit` | The bill's own version cannot find such an event's time, or drops it by its WHERE | A moved field is a form to search in (`ReadingChange.movesAField`) |
+
+An event that two searches find counts twice, which can only refuse a bill. The tests are `LateEventsAfterChangesIT.orIfOnlyALaterVersionAllowsItsValue` and `orIfItsTimeIsWhereALaterVersionLooksForIt`.

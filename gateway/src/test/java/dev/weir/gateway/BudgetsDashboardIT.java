@@ -100,6 +100,21 @@ class BudgetsDashboardIT extends BrowserFixture {
     see(".budget", "unknown since the job was changed");
   }
 
+  @Test
+  void anOpenListFollowsAChangeOfItsMeasuresUnit() {
+    Budgeted job = campaigns(served);
+    open("#view=budgets&tz=UTC");
+    see(".budgets tr", "$133.00");
+
+    job.log.change(
+        job.store,
+        1,
+        file -> file.replace("SUM(cost_micros)", "SUM(cost_micros) / 1e6") + Budgeted.BUDGETS);
+    job.spend(1, 2, "cut", 1);
+
+    see(".budgets tr", "133,000,000");
+  }
+
   /** Serves only those with a token, and returns one that is limited to a campaign. */
   private String requireToken(Path folder, String campaign) throws Exception {
     Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(32));

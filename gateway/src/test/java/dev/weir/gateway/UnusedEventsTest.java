@@ -340,6 +340,18 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aCountOfItemsIsNotTakenForOneOfRecords() throws Exception {
+    UnaryOperator<String> withItems = file -> "each: line\nmax_items: 20\n" + file;
+    log.change(store, 1, withItems, Set.of(JobTrait.UNWEIGHED_RECORDS));
+    served.add(withInvalid(window(1), 40).commit());
+    log.change(store, 2, withItems);
+    served.add(withInvalid(window(2), 40).commit());
+
+    assertThat(total(2, 3).at("/rows/0/measures/spend/high").asLong()).isEqualTo(40_000_100);
+    assertThat(total(1, 2).at("/rows/0/measures/spend/high").asLong()).isEqualTo(800_000_100);
+  }
+
+  @Test
   void anOlderJobsInvalidRecordsAreNotDilutedByTheItemsThatCameAfterItsUpgrade() throws Exception {
     UnaryOperator<String> withItems = file -> "each: line\nmax_items: 1000\n" + file;
     log.change(store, 1, withItems, Set.of(JobTrait.UNWEIGHED_RECORDS));

@@ -10,12 +10,15 @@ import java.util.stream.IntStream;
  * job must allow for the loosest limits among them.
  *
  * @param mostItems the most events in one record of the query's own sources
+ * @param itemsPerCount the most events that one in a result's count of unused events stands for
  * @param mostByField the largest absolute value of each field, in units, and at least one
  */
-public record RecordLimits(int mostItems, List<Double> mostByField) {
+public record RecordLimits(int mostItems, int itemsPerCount, List<Double> mostByField) {
   public static RecordLimits of(Job job, Query query) {
+    FieldMeanings own = FieldMeanings.in(job, query);
     return new RecordLimits(
-        mostItems(FieldMeanings.in(job, query)),
+        mostItems(own),
+        itemsPerCount(own),
         job.fields().stream().map(RecordLimits::mostOf).toList());
   }
 
@@ -34,6 +37,7 @@ public record RecordLimits(int mostItems, List<Double> mostByField) {
     }
     return new RecordLimits(
         mostItems(theirs),
+        itemsPerCount(theirs),
         IntStream.range(0, job.fields().size())
             .mapToObj(at -> byMeaning.getOrDefault(own.of(at), mostOf(job.fields().get(at))))
             .toList());
@@ -47,6 +51,10 @@ public record RecordLimits(int mostItems, List<Double> mostByField) {
         .orElse(1);
   }
 
+  private static int itemsPerCount(FieldMeanings read) {
+    return read.job().has(JobTrait.UNWEIGHED_RECORDS) ? mostItems(read) : 1;
+  }
+
   private static double mostOf(Field field) {
     return Math.max(1, Math.max((double) field.max(), -(double) field.min()));
   }
@@ -55,6 +63,7 @@ public record RecordLimits(int mostItems, List<Double> mostByField) {
   public RecordLimits or(RecordLimits other) {
     return new RecordLimits(
         Math.max(mostItems, other.mostItems),
+        Math.max(itemsPerCount, other.itemsPerCount),
         IntStream.range(0, mostByField.size())
             .mapToObj(field -> Math.max(mostByField.get(field), other.mostByField.get(field)))
             .toList());

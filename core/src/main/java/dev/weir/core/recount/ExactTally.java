@@ -65,6 +65,10 @@ final class ExactTally {
   private final InvalidEventOwner owner;
   final GroupShares byGroup = new GroupShares();
   final SourceShares bySource;
+
+  /** Whose the {@link #ownInvalid} events that it has read itself are. */
+  private final GroupShares ownInvalidByGroup = new GroupShares();
+
   String unreadableSchema;
   final NavigableMap<Long, Long> eventsWithoutSchema = new TreeMap<>();
 
@@ -176,7 +180,11 @@ final class ExactTally {
         nearby.addJunk(weight);
       }
       if (owner.hasGroup()) {
-        byGroup.add(owner.group(), new UnusedByGroup.Counts(weight, 0, 0));
+        var counts = new UnusedByGroup.Counts(weight, 0, 0);
+        byGroup.add(owner.group(), counts);
+        if (timing == InvalidTiming.OWN) {
+          ownInvalidByGroup.add(owner.group(), counts);
+        }
       }
     }
     owner.release();
@@ -222,8 +230,10 @@ final class ExactTally {
     Arrays.setAll(eventsByTiming, i -> eventsByTiming[i] + other.eventsByTiming[i]);
   }
 
+  /** An invalid event with a time in the bill is late too, since a later version may allow it. */
   void countLate(ExactTally found) {
-    long more = found.events(EventTiming.LATE) + found.events(EventTiming.AHEAD);
+    long more = found.events(EventTiming.LATE) + found.events(EventTiming.AHEAD) + found.ownInvalid;
+    byGroup.absorb(found.ownInvalidByGroup, its -> new UnusedByGroup.Counts(0, its.invalid(), 0));
     byGroup.absorb(found.byGroup, its -> new UnusedByGroup.Counts(0, its.late(), 0));
     bySource.addLate(found.bySource);
     eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += more;

@@ -125,11 +125,12 @@ final class SourceShares {
         });
   }
 
-  /** Takes only the late events of input that lies beyond a bill's. */
+  /** Takes only the bill's own events, valid or not, of input that lies beyond its own. */
   void addLate(SourceShares beyond) {
     beyond.bySubset.forEach(
         (subset, theirs) ->
-            bySubset.computeIfAbsent(subset, any -> new Counts()).late += theirs.late);
+            bySubset.computeIfAbsent(subset, any -> new Counts()).late +=
+                theirs.late + theirs.invalid);
   }
 
   void absorb(SourceShares other) {

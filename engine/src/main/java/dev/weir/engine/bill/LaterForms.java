@@ -34,6 +34,7 @@ final class LaterForms {
 
   private static boolean findsMore(Job later, Reading known) {
     return ReadingChange.changesForm(known.job(), known.query(), later)
+        || ReadingChange.movesAField(known.job(), known.query(), later)
         || ReadingChange.takesMoreItems(known.job(), known.query(), later);
   }
 

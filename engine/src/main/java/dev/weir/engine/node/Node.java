@@ -173,8 +173,8 @@ public final class Node implements AutoCloseable {
     String jobFile = options.mayChangeJob() ? options.jobFile() : agreed.latest().jobFile();
     StartupJobFileHandler request =
         new StartupJobFileHandler(kafka, admin, history, clock::nowMs, jobFile);
+    keepSchemas(kafka, retrier); // A gateway reads the tables of budgets.
     if (works) {
-      keepSchemas(kafka, retrier);
       NodeContext context =
           context(options, admin, bootstrap.ownTopics(), producer, meters, retrier);
       keepTables(context, retrier);

@@ -1,6 +1,7 @@
 package dev.weir.engine.table;
 
 import dev.weir.kafka.probe.TopicEnds;
+import dev.weir.query.binary.ReusedIdGate;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
@@ -54,6 +55,9 @@ final class TableCopier implements AutoCloseable {
   /** So many records in a row are not all those of one broker whose clock is ahead. */
   private static final int ORDERLY_RECORDS = 64;
 
+  /** It is plain text, since operators end the doubt with its tombstone. */
+  private static final String MISREAD_ROWS_KEY = "weir-reused-id";
+
   private record Look(long askedMs, List<Long> copied, CompletableFuture<TopicEnds> ends) {}
 
   /** Hears of each new record, with its change and the row that this replaces, or null. */
@@ -66,6 +70,7 @@ final class TableCopier implements AutoCloseable {
   private final AppendTimes appendTimes;
   private final FollowedTable table;
   private final RowParser parser;
+  private final ReusedIdGate reusedIds;
   private final UndatedChanges undatedChanges;
   private TableTopic.Records records;
   private List<Long> heardEnds = List.of();
@@ -171,6 +176,7 @@ final class TableCopier implements AutoCloseable {
     this.schedule = schedule;
     this.appendTimes = appendTimes;
     parser = new RowParser(table);
+    reusedIds = new ReusedIdGate(table.encoding());
     undatedChanges = new UndatedChanges(parser);
     parser.consult(() -> batch.rows());
     inheritance = inherited.orElse(null);
@@ -291,6 +297,8 @@ final class TableCopier implements AutoCloseable {
         }
       } else if (inheritance != null) {
         inherit();
+      } else if (reusedIds.findsMisreading()) {
+        doubtMisreadRows();
       } else if (stopsDating && undatedUntilMs < earliestMs) {
         doubtEveryRow();
       } else if (undated != null) {
@@ -327,6 +335,17 @@ final class TableCopier implements AutoCloseable {
     undated = newLoss();
     undated.addEveryRow();
     undatedUntilMs = Math.max(earliestMs, latestMs);
+  }
+
+  /** A misread record may have changed any row, since its join key may be misread too. */
+  private void doubtMisreadRows() {
+    byte[] key = MISREAD_ROWS_KEY.getBytes(StandardCharsets.UTF_8);
+    batch.add(new RowChange(key, parser.lostOfEveryJoinKey(), earliestMs));
+    LOG.warn(
+        "The registry reused a schema's id while it was silent, so every row of table {} is unknown."
+            + " Write its rows again with another id, and then a tombstone with the key {}",
+        table.name(),
+        MISREAD_ROWS_KEY);
   }
 
   private LostRecords loss() {
@@ -501,6 +520,7 @@ final class TableCopier implements AutoCloseable {
     held = null;
     hasSwept = true;
     positions = new long[0];
+    reusedIds.forgetAnswers();
     sweep = next;
   }
 
@@ -533,6 +553,10 @@ final class TableCopier implements AutoCloseable {
           new KafkaException(
               "the registry does not give the schema of offset %d of %s"
                   .formatted(record.offset(), partition(record.partition())));
+      return false;
+    }
+    if (needsValue(record)
+        && !reusedIds.passes(record.value(), record.partition(), record.offset(), heardEnds)) {
       return false;
     }
     skipTo(record.partition(), record.offset());

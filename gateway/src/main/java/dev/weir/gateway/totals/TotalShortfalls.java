@@ -196,8 +196,15 @@ final class TotalShortfalls {
 
     private void widen(double[] sums, long mostEvents) {
       rules.addCeilings(
-          sums,
-          rules.bySlot(slot -> (double) Math.min(mostEvents, mostLacked(slot)) * rules.cap(slot)));
+          sums, rules.bySlot(slot -> mostWorth(Math.min(mostEvents, mostLacked(slot)), slot)));
+    }
+
+    /** Events that were read are counted by item. Each of the others may be a whole record. */
+    private double mostWorth(long events, int slot) {
+      long unread = Math.min(events, shown.owners().unread() + shown.lateError());
+      double perRecord = rules.cap(slot);
+      double perCounted = perRecord / rules.limits().mostItems() * rules.limits().itemsPerCount();
+      return (double) unread * perRecord + (double) (events - unread) * perCounted;
     }
 
     private long mostLacked(int slot) {

@@ -125,8 +125,8 @@ export async function showBudgets(root, job, params, signal) {
     const asked = { ...question };
     try {
       // No stream tells this view of a change to the job.
-      const { budgets } = await get('job', {}, signal, true);
-      if (JSON.stringify(budgets) !== JSON.stringify(job.budgets)) return void dispatchEvent(new Event('jobchange'));
+      const latest = await get('job', {}, signal, true);
+      if (latest.job_version !== job.job_version || JSON.stringify(latest.budgets) !== JSON.stringify(job.budgets)) return void dispatchEvent(new Event('jobchange'));
       const found = await get(path, asked, signal, true);
       if (Object.keys(asked).some(key => asked[key] !== question[key])) return;
       count = found.groups;

@@ -16,6 +16,7 @@ import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.lab.e2e.SharedKafka;
 import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.JobFile;
+import dev.weir.query.binary.SavedSchema;
 import dev.weir.query.table.FollowedCellFormula;
 import dev.weir.query.table.FollowedRowProbe;
 import dev.weir.query.table.FollowedTable;
@@ -57,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keepers on a real broker, taking turns on one thread, with a clock that the test can advance. */
 class TableKeeperIT {
@@ -580,11 +582,7 @@ class TableKeeperIT {
   @Test
   void aRowWaitsForASchemaThatTheRegistryDeniesAtFirst() throws Exception {
     try (LocalRegistry registry = new LocalRegistry()) {
-      String avro = "{topic: NAME-avro, format: avro, registry: '" + registry.address() + "'";
-      var job = JobFile.parse(JOB.replace("{topic: NAME", avro).replace("NAME", name));
-      FollowedTable binary = FollowedTable.of(job).get(0);
-      KafkaFutures.await(
-          admin.createTopics(List.of(new NewTopic(binary.topic(), 1, (short) 1))).all());
+      FollowedTable binary = createTableOf(registry);
       byte[] value = LocalRegistry.framed(1, new byte[] {2, '7', 6, 'a', 'n', 'n'});
       KafkaFutures.await(producer.send(new ProducerRecord<>(binary.topic(), new byte[1], value)));
       TableRows rows = new TableRows(binary);
@@ -611,6 +609,92 @@ class TableKeeperIT {
 
       assertThat(rows.badRows()).isZero();
     }
+  }
+
+  @Test
+  void aRowThatIsWrittenAsSoonAsItsIdIsReusedIsBad() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      FollowedTable binary = createTableOf(registry);
+      registry.register(1, "AVRO", avroOf("id", "owner"));
+      TableRows rows = new TableRows(binary);
+      try (var copier = copierOf(binary)) {
+        copyRow(copier, rows, binary, "first");
+        SavedSchema.unsavedAt(registry.address()).forEach(SavedSchema::restore);
+        assertThat(rows.badRows()).isZero();
+
+        registry.register(1, "AVRO", avroOf("owner", "id"));
+        copyRow(copier, rows, binary, "second");
+      }
+
+      assertThat(rows.badRows()).isOne();
+    }
+  }
+
+  @Test
+  void ifTheRegistryWasSilentThenEveryRowIsUnknownOnceItAnswers() throws Exception {
+    assertThat(isUnknownAfterASilentReuse(/* changesWriter= */ false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TABLE-REUSED-ID, only the node that read a row knows it unconfirmed",
+      withExceptions = AssertionError.class)
+  void evenIfAnotherNodeCopiesTheTableByThen() throws Exception {
+    assertThat(isUnknownAfterASilentReuse(/* changesWriter= */ true)).isTrue();
+  }
+
+  private boolean isUnknownAfterASilentReuse(boolean changesWriter) throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      FollowedTable binary = createTableOf(registry);
+      registry.register(1, "AVRO", avroOf("id", "owner"));
+      TableRows rows = new TableRows(binary);
+      try (var copier = copierOf(binary)) {
+        copyRow(copier, rows, binary, "first");
+        SavedSchema.unsavedAt(registry.address()).forEach(SavedSchema::restore);
+        registry.failWith(503);
+        registry.register(1, "AVRO", avroOf("owner", "id"));
+        copyRow(copier, rows, binary, "second");
+        assertThat(rows.badRows()).isZero();
+
+        registry.failWith(0);
+        SavedSchema.checkAgainAt(registry.address());
+        var topic = KafkaTableTopic.of(kafka, binary);
+        try (var successor = new TableCopier(topic, binary, copier.reach(), nowMs())) {
+          rows.apply((changesWriter ? successor : copier).next(rows, 0, 0, 1000, nowMs()));
+        }
+      }
+      return rows.rowOf("weir-reused-id".getBytes(UTF_8)) != null;
+    }
+  }
+
+  private FollowedTable createTableOf(LocalRegistry registry) {
+    String avro = "{topic: NAME-avro, format: avro, registry: '" + registry.address() + "'";
+    var job = JobFile.parse(JOB.replace("{topic: NAME", avro).replace("NAME", name));
+    FollowedTable binary = FollowedTable.of(job).get(0);
+    KafkaFutures.await(
+        admin.createTopics(List.of(new NewTopic(binary.topic(), 1, (short) 1))).all());
+    return binary;
+  }
+
+  private TableCopier copierOf(FollowedTable binary) {
+    return new TableCopier(KafkaTableTopic.of(kafka, binary), binary, SourceReach.NOTHING, nowMs());
+  }
+
+  private static String avroOf(String first, String second) {
+    return "{'type':'record','name':'C','fields':[{'name':'%s','type':'string'},{'name':'%s','type':'string'}]}"
+        .formatted(first, second)
+        .replace('\'', '"');
+  }
+
+  private void copyRow(TableCopier copier, TableRows rows, FollowedTable binary, String key) {
+    byte[] value = LocalRegistry.framed(1, new byte[] {2, '7', 2, '8'});
+    byte[] keyBytes = key.getBytes(UTF_8);
+    KafkaFutures.await(producer.send(new ProducerRecord<>(binary.topic(), keyBytes, value)));
+    runUntil(
+        () -> {
+          rows.apply(copier.next(rows, 0, 0, 1000, nowMs()));
+          return rows.rowOf(keyBytes) != null;
+        });
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.batch.TopicCodecs;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.lab.formats.LocalRegistry;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -125,6 +126,60 @@ class BudgetsIT {
       hung.abortTransaction();
       awaitRows(port, "\"limit\":7", "\"safe\":true");
     }
+  }
+
+  @Test
+  void aGatewayKeepsTheSchemaOfItsTableAndReadsNoRowByAReusedId() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry();
+        Site site = new Site(folder, "10s", jobWithTableOf(registry));
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().patient().producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      var table = new NewTopic(limits, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
+      admin.createTopics(List.of(table)).all().get();
+      registry.register(1, "AVRO", schemaOf("most", "other"));
+      sendAvroRow(producer, 50, 60);
+      int port = FreePorts.free();
+      site.startNode("--roles", "reader,merger");
+      ChildProcess gateway = site.startNodeOn(port, "--roles", "gateway");
+      awaitRows(port, "\"limit\":50", "\"safe\":true");
+      await().atMost(Site.PATIENCE).until(() -> hasSavedSchema(site));
+
+      registry.forget(1);
+      gateway.kill();
+      site.startNodeOn(port, "--roles", "gateway");
+      sendAvroRow(producer, 40, 60);
+      awaitRows(port, "\"limit\":40");
+
+      registry.register(1, "AVRO", schemaOf("other", "most"));
+      sendAvroRow(producer, 60, 5);
+      awaitRows(port, "bad_row", "\"safe\":false");
+    }
+  }
+
+  private String jobWithTableOf(LocalRegistry registry) {
+    return JOB.formatted("%s, format: avro, registry: '%s'".formatted(limits, registry.address()))
+        + BUDGET;
+  }
+
+  private static String schemaOf(String first, String second) {
+    return "{'type':'record','name':'L','fields':[{'name':'%s','type':'int'},{'name':'%s','type':'int'}]}"
+        .formatted(first, second)
+        .replace('\'', '"');
+  }
+
+  private void sendAvroRow(Producer<byte[], byte[]> producer, int first, int second)
+      throws Exception {
+    byte[] row = LocalRegistry.framed(1, new byte[] {(byte) (2 * first), (byte) (2 * second)});
+    producer.send(new ProducerRecord<>(limits, "a".getBytes(UTF_8), row)).get();
+  }
+
+  private static boolean hasSavedSchema(Site site) {
+    List<byte[]> saved = new ArrayList<>();
+    try (TopicReader reader = new TopicReader(site.kafka())) {
+      reader.readAll(site.topics().schemas(), RecordSink.of(record -> saved.add(record.value())));
+    }
+    return !saved.isEmpty();
   }
 
   private static void send(

@@ -118,6 +118,38 @@ class LateEventsAfterChangesIT {
   }
 
   @Test
+  void orIfOnlyALaterVersionAllowsItsValue() throws Exception {
+    String priced =
+        site.jobText()
+            .replace("{made: {", "{price: {type: integer, min: 0, max: MOST}, made: {")
+            .replace("COUNT(*) AS n FROM sold", "SUM(price) AS n FROM sold");
+    String text = priced.replace("MOST", "10");
+    Site.succeed(site.start("apply", "--force", "--job", site.write("priced.yaml", text)));
+    awaitAWindowOfTheLatestVersion();
+    apply(priced.replace("MOST", "100"));
+    node.stop(Site.PATIENCE);
+
+    send("{\"made\":%d,\"price\":50}".formatted(windowMs));
+    send("{\"made\":%d,\"price\":50}".formatted(windowMs - Site.WINDOW_MS));
+    send("{\"price\":50}");
+
+    assertThat(bill()).contains("There is no bill", " 1 events are left out");
+  }
+
+  @Test
+  void orIfItsTimeIsWhereALaterVersionLooksForIt() throws Exception {
+    String moved = site.jobText().replace("{type: timestamp}", "{type: timestamp, path: sold}");
+    Site.succeed(site.start("apply", "--force", "--job", site.write("moved.yaml", moved)));
+    site.awaitWindowsPast(
+        JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+    node.stop(Site.PATIENCE);
+
+    send("{\"sold\":%d}".formatted(windowMs));
+
+    assertThat(bill()).contains("There is no bill", " 1 events are left out");
+  }
+
+  @Test
   void orInARecordThatOnlyALaterLimitOnItemsAllows() throws Exception {
     sendALongLateRecordAfterRaisingTheLimit("sales:");
 
@@ -148,9 +180,7 @@ class LateEventsAfterChangesIT {
   private void sendALongLateRecordAfterRaisingTheLimit(String laterQuery) throws Exception {
     String made = "fields: {made: {type: timestamp}}";
     apply(site.jobText().replace(made, "each: line\n    max_items: 2\n    " + made));
-    long firstMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
-    windowMs = (firstMs / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
-    site.awaitWindowsPast(windowMs + 2 * Site.WINDOW_MS);
+    awaitAWindowOfTheLatestVersion();
     apply(
         site.jobText()
             .replace("sales:", laterQuery)
@@ -172,6 +202,12 @@ class LateEventsAfterChangesIT {
     assertThat(bill()).contains("There is no bill", "in another form", "--late-input");
     site.run("accept", "--late-input");
     assertThat(bill()).doesNotContain("There is no bill");
+  }
+
+  private void awaitAWindowOfTheLatestVersion() {
+    long firstMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
+    windowMs = (firstMs / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+    site.awaitWindowsPast(windowMs + 2 * Site.WINDOW_MS);
   }
 
   private void apply(String text) throws Exception {

@@ -47,6 +47,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -346,6 +347,35 @@ class ItemsTest {
 
     assertThat(read("format: avro\nschema: '" + schema + "'\n" + source("a.b[]", "a.b[]"), value))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'A':{'b':[{'v':2},{'v':3}]}}", "{'B':{'c':[{'w':5}]}}"})
+  void eachBranchOfAUnionHasItsOwnAliases(String branch) {
+    String schema =
+        """
+        {'type':'record','name':'R','fields':[{'name':'a','type':[\
+        {'type':'record','name':'A','fields':[{'name':'b','type':{'type':'array','items':\
+        {'type':'record','name':'V','fields':[{'name':'v','type':'long'}]}}}]},\
+        {'type':'record','name':'B','fields':[{'name':'c','aliases':['b'],'type':{'type':'array','items':\
+        {'type':'record','name':'W','fields':[{'name':'w','aliases':['v'],'type':'long'}]}}}]}]}]}"""
+            .replace('\'', '"');
+    byte[] value = Events.avro(schema, "{'a':%s}".formatted(branch).replace('\'', '"'));
+    String format = "format: avro\nschema: '" + schema + "'\n";
+
+    assertThat(read(format + source("a.b[]", "a.b[].v"), value)).isEqualTo("5");
+    assertThat(read(format + source(null, "a.b[0].v"), value)).isIn("2", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0a020805, 5", "0805, 0 b is not a list", "0a020805 0805, 0 b is not a list"})
+  void aProtobufListOfAnotherWireTypeIsNoEmptyList(String hex, String expected) {
+    String format =
+        "format: protobuf\nschema: 'syntax = \"proto3\";"
+            + " message R { message B { int64 v = 1; } repeated B b = 1; }'\n";
+    byte[] value = HexFormat.of().parseHex(hex.replace(" ", ""));
+
+    assertThat(read(format + source("b[]", "b[].v"), value)).startsWith(expected);
   }
 
   @Test

@@ -72,6 +72,35 @@ class ProtobufTest {
     assertThat(events.read(bytes(hex))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int64                      | 09000000000000f03f | integer
+          int64                      | 0a0105             | integer
+          int64                      | 08050d00000000     | integer
+          string                     | 0805               | text, optional: true
+          Kind                       | 0a0101             | text
+          Shop                       | 0805               | text, optional: true, path: v.country
+          Shop                       | 0a020805           | text, optional: true, path: v.country
+          google.protobuf.Int64Value | 0a030a0105         | integer
+          google.protobuf.Timestamp  | 0a030a0105         | timestamp
+          """)
+  void aWantedMemberOfAnotherWireTypeIsNotTakenForAbsent(
+      String protoType, String hex, String type) {
+    Events events = new Events(settings(protoType, "message: Order"), "v: {type: " + type + "}");
+
+    assertThat(events.read(bytes(hex))).endsWith("written with another type than its schema's");
+  }
+
+  @Test
+  void anUnwantedOneDoesNoHarm() {
+    Events events = new Events(settings("int32", "message: Order"), "v: {type: integer}");
+
+    assertThat(events.read(bytes("0807" + "1805"))).isEqualTo("7");
+  }
+
   @Test
   void garbledEventsAreReadAlike() {
     Events events =

@@ -205,7 +205,7 @@ class UnverifiedWindowsTest {
             Map.of(),
             UnusedByGroup.NONE,
             InvalidNearby.NONE,
-            new RecordLimits(1, List.of()),
+            new RecordLimits(1, 1, List.of()),
             Optional.empty());
 
     byte[] record =

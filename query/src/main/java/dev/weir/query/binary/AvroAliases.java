@@ -1,39 +1,34 @@
 package dev.weir.query.binary;
 
-import dev.weir.core.job.Field;
-import java.util.ArrayList;
-import java.util.List;
+import static dev.weir.query.binary.FieldPathNode.UNWANTED;
+
+import java.util.Arrays;
+import java.util.Optional;
 import org.apache.avro.Schema;
 
-/** Lets a job go on using a member's old name, once a schema has renamed it and kept an alias. */
+/**
+ * Lets a job go on using a member's old name, once a schema has renamed it and kept an alias. Each
+ * type of record is asked by itself, since the branches of a union may differ.
+ */
 final class AvroAliases {
 
   private AvroAliases() {}
 
-  static List<Field> resolve(Schema schema, List<Field> members) {
-    return members.stream()
-        .map(
-            field -> field.reading().strict() ? field : field.at(resolvePath(schema, field.path())))
-        .toList();
+  /** A name goes before an alias. */
+  static Optional<Schema.Field> find(Schema record, String name) {
+    return Optional.ofNullable(record.getField(name))
+        .or(() -> record.getFields().stream().filter(f -> f.aliases().contains(name)).findFirst());
   }
 
-  /** The same path in the schema's own names. A name goes before an alias. */
-  static List<String> resolvePath(Schema schema, List<String> path) {
-    List<String> resolved = new ArrayList<>();
-    for (String step : path) {
-      List<Schema.Field> members =
-          AvroReader.typesAt(schema, resolved).stream()
-              .filter(type -> type.getType() == Schema.Type.RECORD)
-              .flatMap(type -> type.getFields().stream())
-              .toList();
-      boolean isName = members.stream().anyMatch(member -> member.name().equals(step));
-      resolved.add(
-          members.stream()
-              .filter(member -> !isName && member.aliases().contains(step))
-              .map(Schema.Field::name)
-              .findFirst()
-              .orElse(step));
-    }
-    return resolved;
+  /** What is wanted of each of a record's members, by their positions. */
+  static FieldPathNode[] membersOf(Schema record, FieldPathNode wanted) {
+    FieldPathNode[] members = new FieldPathNode[record.getFields().size()];
+    Arrays.fill(members, UNWANTED);
+    wanted.inner.forEach(
+        (name, node) ->
+            find(record, name)
+                .filter(field -> !wanted.isStrict() || field.name().equals(name))
+                .ifPresent(field -> members[field.pos()] = members[field.pos()].with(node)));
+    return members;
   }
 }

@@ -19,7 +19,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
@@ -69,6 +72,8 @@ final class AvroReader implements RecordReader {
 
   private final Schema schema;
   private final FieldPathNode top;
+  private final Map<FieldPathNode, IdentityHashMap<Schema, FieldPathNode[]>> members =
+      new HashMap<>();
 
   /** Made when first needed, since it has readers of its own. */
   private AvroWalk walk;
@@ -131,7 +136,7 @@ final class AvroReader implements RecordReader {
     String step = path.get(0);
     Schema next =
         switch (schema.getType()) {
-          case RECORD -> schema.getField(step) == null ? null : schema.getField(step).schema();
+          case RECORD -> AvroAliases.find(schema, step).map(Schema.Field::schema).orElse(null);
           case ARRAY -> FieldPaths.namesItem(step) ? schema.getElementType() : null;
           case MAP -> step.equals(Each.ITEM) ? null : schema.getValueType();
           default -> null;
@@ -186,7 +191,7 @@ final class AvroReader implements RecordReader {
 
   @Override
   public boolean declares(List<String> path) {
-    return has(schema, AvroAliases.resolvePath(schema, path));
+    return has(schema, path);
   }
 
   private void visit(Schema type, FieldPathNode member, int depth) throws IOException {
@@ -200,8 +205,9 @@ final class AvroReader implements RecordReader {
       case UNION -> visit(type.getTypes().get(in.readIndex()), member, depth + 1);
       case RECORD -> {
         member.set(RECORD, values);
+        FieldPathNode[] inner = membersOf(type, member);
         for (Schema.Field field : type.getFields()) {
-          visit(field.schema(), member.at(field.name()), depth + 1);
+          visit(field.schema(), inner[field.pos()], depth + 1);
         }
       }
       case ARRAY, MAP -> {
@@ -239,6 +245,16 @@ final class AvroReader implements RecordReader {
       case ENUM -> member.set(type.getEnumSymbols().get(in.readEnum()), values);
       case NULL -> {}
     }
+  }
+
+  private FieldPathNode[] membersOf(Schema record, FieldPathNode wanted) {
+    var byType = members.computeIfAbsent(wanted, any -> new IdentityHashMap<>());
+    FieldPathNode[] found = byType.get(record);
+    if (found == null) {
+      found = AvroAliases.membersOf(record, wanted);
+      byType.put(record, found);
+    }
+    return found;
   }
 
   private void setBinary(FieldPathNode member, Number value) {

@@ -122,8 +122,10 @@ final class AvroWalk {
     List<Step> inner = new ArrayList<>();
     switch (type.getType()) {
       case UNION -> type.getTypes().forEach(branch -> inner.add(step(branch, step.member)));
-      case RECORD ->
-          type.getFields().forEach(f -> inner.add(step(f.schema(), step.member.at(f.name()))));
+      case RECORD -> {
+        FieldPathNode[] members = AvroAliases.membersOf(type, step.member);
+        type.getFields().forEach(field -> inner.add(step(field.schema(), members[field.pos()])));
+      }
       case ARRAY -> inner.add(step(type.getElementType(), UNWANTED));
       default -> {
         inner.add(newStep(Schema.create(Schema.Type.STRING), UNWANTED));

@@ -148,7 +148,7 @@ final class ConfluentFormatReader implements RecordReader {
       }
       if (kind == Encoding.Kind.AVRO) {
         Schema type = AvroReader.parse(schema.references().values(), schema.text());
-        return always(rules.avro(type, AvroAliases.resolve(type, members)));
+        return always(rules.avro(type, members));
       }
       ProtobufScanner scanner = new ProtobufScanner();
       FileDescriptor file = ProtoSchemaParser.parse(schema.references(), schema.text());

@@ -56,9 +56,7 @@ final class FieldPathNode {
         member.leadsToList |= stepsToList-- > 0;
         member.entersCollections = !field.reading().strict();
         FieldPathNode next = member.inner.computeIfAbsent(name, unused -> new FieldPathNode());
-        if (FieldPaths.indexIn(name) != FieldPaths.NO_INDEX) {
-          member.items.put(FieldPaths.indexIn(name), next);
-        }
+        member.noteIfItem(name, next);
         member = next;
       }
       member.fields.add(index);
@@ -68,6 +66,30 @@ final class FieldPathNode {
       }
     }
     return top;
+  }
+
+  /** The node of a member that the paths of both nodes lead to. */
+  FieldPathNode with(FieldPathNode other) {
+    if (this == UNWANTED) {
+      return other;
+    }
+    FieldPathNode both = new FieldPathNode();
+    for (FieldPathNode each : List.of(this, other)) {
+      each.inner.forEach((name, next) -> both.inner.merge(name, next, FieldPathNode::with));
+      both.fields.addAll(each.fields);
+      both.zones.putAll(each.zones);
+      both.entersCollections |= each.entersCollections;
+      both.leadsToList |= each.leadsToList;
+      both.isId |= each.isId;
+    }
+    both.inner.forEach(both::noteIfItem);
+    return both;
+  }
+
+  private void noteIfItem(String name, FieldPathNode next) {
+    if (FieldPaths.indexIn(name) != FieldPaths.NO_INDEX) {
+      items.put(FieldPaths.indexIn(name), next);
+    }
   }
 
   /** The fields that end here. */

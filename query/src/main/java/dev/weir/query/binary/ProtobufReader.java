@@ -26,6 +26,8 @@ final class ProtobufReader implements RecordReader {
   private static final Unusable REPEATED = new Unusable("a repeated field");
   private static final Unusable MAP = new Unusable("a map, into which no path can lead");
   private static final Unusable UNDEFINED = new Unusable("of a type that no file defines");
+  private static final Unusable MISTYPED =
+      new Unusable("written with another type than its schema's");
 
   private final Descriptor type;
   private final FieldPathNode top;
@@ -122,8 +124,8 @@ final class ProtobufReader implements RecordReader {
   /** Null unless a wanted member is of a type that no file at hand defines. */
   private static String visit(Members message, FieldPathNode parent, Object[] into) {
     for (var wanted : parent.inner.entrySet()) {
-      FieldDescriptor field = message.type().findFieldByName(wanted.getKey());
-      if (field == null && isSchemaless(message.type())) {
+      FieldDescriptor field = message.type.findFieldByName(wanted.getKey());
+      if (field == null && isSchemaless(message.type)) {
         wanted.getValue().setFromHereOn(FieldPathNode.HIDDEN, into);
       }
       if (field != null && isOfUnknownType(field)) {
@@ -136,7 +138,9 @@ final class ProtobufReader implements RecordReader {
             + Decoder.UNREADABLE_SCHEMA
             + "no file defines it";
       }
-      if (field != null && hasValue(field, parent, message.values().get(field))) {
+      if (field != null && message.mistyped.contains(field)) {
+        wanted.getValue().setFromHereOn(MISTYPED, into);
+      } else if (field != null && hasValue(field, parent, message.values.get(field))) {
         Object value = valueOf(message, field);
         // In a strict field empty text is illegal, and an empty wrapper is null.
         boolean isNull =
@@ -144,7 +148,7 @@ final class ProtobufReader implements RecordReader {
                 && field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                 && "".equals(value);
         wanted.getValue().set(isNull ? null : value, into);
-        String problem = visitInside(field, message.values().get(field), wanted.getValue(), into);
+        String problem = visitInside(field, message.values.get(field), wanted.getValue(), into);
         if (problem != null) {
           return problem;
         }
@@ -229,7 +233,7 @@ final class ProtobufReader implements RecordReader {
     if (field.isRepeated()) {
       return REPEATED;
     }
-    Object found = message.values().get(field);
+    Object found = message.values.get(field);
     return valueOf(field, found == null ? field.getDefaultValue() : found);
   }
 
@@ -254,12 +258,15 @@ final class ProtobufReader implements RecordReader {
   }
 
   private static Object ofWellKnown(Members message) {
-    Descriptor type = message.type();
+    Descriptor type = message.type;
     if (!ProtobufScanner.isOneValue(type)) {
       return MESSAGE;
     }
+    if (!message.mistyped.isEmpty()) {
+      return MISTYPED;
+    }
     if (ProtobufScanner.isDecimal(type)) {
-      return message.values().get(type.findFieldByNumber(1)) instanceof ByteString digits
+      return message.values.get(type.findFieldByNumber(1)) instanceof ByteString digits
               && !digits.isEmpty()
               && digits.size() <= AvroReader.LONGEST_DECIMAL
               && valueOf(message, type.findFieldByNumber(3)) instanceof Long scale

@@ -9,8 +9,10 @@ import com.google.protobuf.WireFormat;
 import dev.weir.query.format.UnsentCollection;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks every byte of a Protobuf message, and keeps only the members that a job reads. So its time
@@ -23,9 +25,20 @@ final class ProtobufScanner {
   /**
    * The kept fields of a message. Each holds a scalar as the library would, more members or items.
    */
-  record Members(Descriptor type, Map<FieldDescriptor, Object> values) {
+  static final class Members {
+    final Descriptor type;
+    final Map<FieldDescriptor, Object> values = new HashMap<>();
+
+    /** The wanted fields that have come with another wire type than their own. */
+    Set<FieldDescriptor> mistyped = Set.of();
+
     Members(Descriptor type) {
-      this(type, new HashMap<>());
+      this.type = type;
+    }
+
+    private void noteMistyped(FieldDescriptor field) {
+      mistyped = mistyped.isEmpty() ? new HashSet<>() : mistyped;
+      mistyped.add(field);
     }
   }
 
@@ -113,6 +126,10 @@ final class ProtobufScanner {
             wantsItems(field, wanted) ? itemsOf(field, into) : null,
             wanted.at(field.getName()));
       } else {
+        if (field != null
+            && (wanted.at(field.getName()) != FieldPathNode.UNWANTED || isOneValue(into.type))) {
+          into.noteMistyped(field);
+        }
         passUnknown(in, tag, depth);
       }
     }

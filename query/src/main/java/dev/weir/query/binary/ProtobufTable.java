@@ -24,8 +24,9 @@ import java.util.Objects;
  * what to keep. It allocates nothing for text, integers and enums.
  *
  * <p>It only accepts. What it declines goes to the {@link ProtobufScanner}, which judges: malformed
- * events, groups, deep nesting, field numbers over 2047, a wanted field or oneof that comes twice,
- * and every event of a job whose path enters a repeated field. One thread owns an instance.
+ * events, groups, deep nesting, field numbers over 2047, a wanted field or oneof that comes twice
+ * or with another wire type, and every event of a job whose path enters a repeated field. One
+ * thread owns an instance.
  */
 final class ProtobufTable {
   private static final int DEEPEST = 32;
@@ -164,7 +165,9 @@ final class ProtobufTable {
       if (entry == null) {
         continue;
       } else if (wireType != entry.wireType) {
-        if (wireType != WIRETYPE_LENGTH_DELIMITED || !isPacked(entry, buffer, value, at)) {
+        if (entry.member != UNWANTED
+            || wireType != WIRETYPE_LENGTH_DELIMITED
+            || !isPacked(entry, buffer, value, at)) {
           return false;
         }
         continue;

@@ -83,10 +83,15 @@ final class ReadingRules {
         members,
         (holder, name) ->
             AvroReader.typesAt(schema, holder).stream()
-                .filter(type -> type.getType() == Schema.Type.RECORD && type.getField(name) != null)
-                .anyMatch(
-                    type -> changes(type.getFullName() + "." + name, tagsOf(type.getField(name)))),
+                .filter(type -> type.getType() == Schema.Type.RECORD)
+                .anyMatch(type -> changesMember(type, name)),
         tree -> new AvroReader(schema, tree));
+  }
+
+  private boolean changesMember(Schema record, String name) {
+    return AvroAliases.find(record, name)
+        .filter(field -> changes(record.getFullName() + "." + field.name(), tagsOf(field)))
+        .isPresent();
   }
 
   private static Stream<String> tagsOf(Schema.Field field) {

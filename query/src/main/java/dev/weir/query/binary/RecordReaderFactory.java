@@ -66,7 +66,7 @@ public final class RecordReaderFactory {
     }
     Schema schema = AvroReader.parse(List.of(), text);
     return path ->
-        AvroReader.typesAt(schema, AvroAliases.resolvePath(schema, path)).stream()
+        AvroReader.typesAt(schema, path).stream()
             .filter(type -> type.getType() != Schema.Type.NULL)
             .map(AvroReader::exampleOf)
             .toList();
@@ -90,9 +90,8 @@ public final class RecordReaderFactory {
 
   private static RecordReader avro(Encoding encoding, List<Field> members, int needed) {
     Schema schema = AvroReader.parse(List.of(), encoding.schema().orElseThrow());
-    List<Field> renamed = AvroAliases.resolve(schema, members);
-    requireAll(renamed.subList(0, needed), field -> AvroReader.has(schema, field.path()));
-    return new AvroReader(schema, FieldPathNode.treeOf(renamed));
+    requireAll(members.subList(0, needed), field -> AvroReader.has(schema, field.path()));
+    return new AvroReader(schema, FieldPathNode.treeOf(members));
   }
 
   private static RecordReader protobuf(Encoding encoding, List<Field> members, int needed) {

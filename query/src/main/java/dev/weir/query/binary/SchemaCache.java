@@ -284,6 +284,23 @@ final class SchemaCache {
     }
   }
 
+  /**
+   * Asks about a known id in the background. It gives false only if the registry now has another
+   * schema, and the id's events would still be read by the old one, which is yet to be saved.
+   */
+  CompletableFuture<Boolean> askBeforeReading(int id, long askedNanos) {
+    long patienceMs = isSilent() ? PATIENCE_MS : TRUSTED_FOR.toMillis();
+    return CompletableFuture.supplyAsync(
+            () -> !refresh(id) || isConfirmed(id, askedNanos) || isReused(id), askersAhead)
+        .completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** Whether an id's events are unreadable, since it has stood for two schemas. */
+  boolean isReused(int id) {
+    return !Registered.areAlike(
+        Stream.concat(Stream.ofNullable(known.get(id)), copiesOf(id).stream()).distinct().toList());
+  }
+
   /** An id that the job has used keeps its context, whatever others the registry gains. */
   private Optional<Registered> fetch(int id) throws IOException {
     Optional<Registered> answer = registry.schema(subject, id);

@@ -91,7 +91,8 @@ public record FollowedTable(
 
   /** The schema registries of a job's events and of its tables. */
   public static List<String> allRegistriesOf(Job job) {
-    return Stream.concat(Stream.of(job.encoding()), of(job).stream().map(FollowedTable::encoding))
+    return Stream.concat(
+            Stream.of(job.encoding()), readBy(job).stream().map(FollowedTable::encoding))
         .flatMap(encoding -> encoding.registry().stream())
         .distinct()
         .toList();

@@ -122,10 +122,11 @@ final class BinaryEventParser {
           return null;
         }
         // Keeping unknown fields can take quadratic time, and a hundred times the event's size.
-        var parser =
-            DiscardUnknownFieldsParser.wrap(
-                DynamicMessage.getDefaultInstance(type).getParserForType());
-        return ofMessage(parser.parseFrom(in.inputStream().readAllBytes()));
+        var parser = DynamicMessage.getDefaultInstance(type).getParserForType();
+        byte[] bytes = in.inputStream().readAllBytes();
+        Message known = DiscardUnknownFieldsParser.wrap(parser).parseFrom(bytes);
+        boolean needsUnknown = MistypedFields.areIn(CodedInputStream.newInstance(bytes), type);
+        return ofMessage(needsUnknown ? parser.parseFrom(bytes) : known);
       }
       if (schema.orElse(null) instanceof Schema type) {
         Object record =
@@ -347,8 +348,9 @@ final class BinaryEventParser {
   private Object ofMessage(Message message) {
     Map<String, Object> members = new HashMap<>();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-          && field.getMessageType().isPlaceholder()) {
+      if (MistypedFields.has(message, field)
+          || (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+              && field.getMessageType().isPlaceholder())) {
         members.put(field.getName(), UNREADABLE);
         continue;
       }
@@ -366,7 +368,8 @@ final class BinaryEventParser {
       members.put(field.getName(), shown(field.getFullName(), tags, read));
     }
     String type = message.getDescriptorForType().getFullName();
-    if (type.equals("google.protobuf.Timestamp")) {
+    boolean isWhole = !members.containsValue(UNREADABLE);
+    if (isWhole && type.equals("google.protobuf.Timestamp")) {
       try {
         members.put(
             ITSELF,
@@ -375,7 +378,8 @@ final class BinaryEventParser {
         return members;
       }
     }
-    if (type.equals("confluent.type.Decimal")
+    if (isWhole
+        && type.equals("confluent.type.Decimal")
         && members.get("value") instanceof ByteString digits
         && !digits.isEmpty()) {
       members.put(
