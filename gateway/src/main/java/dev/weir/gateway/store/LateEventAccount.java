@@ -1,7 +1,9 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.compose.LeadIn;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.LateCounter;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.Validity;
 import dev.weir.gateway.store.ExactSums.Stretch;
@@ -33,8 +35,20 @@ final class LateEventAccount {
   /** A query with windows this short soon says whose its late events were. */
   private static final long SHORT_WINDOW_MS = 60_000;
 
-  /** What counted the range's late events under one version of the job. */
-  private record Witness(QueryResultHistory history, Optional<LateCounter> counter) {
+  /** The witnesses of one version that look for events in the same form take much the same. */
+  private record Form(int version, boolean isMoved) {}
+
+  /**
+   * What counted the range's late events under one version of the job.
+   *
+   * @param isMoved whether it looks for the query's fields where a later version has moved them
+   */
+  private record Witness(
+      QueryResultHistory history, Optional<LateCounter> counter, boolean isMoved) {
+    Form form() {
+      return new Form(version(), isMoved);
+    }
+
     int version() {
       return history.jobVersion();
     }
@@ -158,25 +172,56 @@ final class LateEventAccount {
       if (own.jobVersion() > version) {
         break;
       }
-      var served = new LateCounter.Served(own.query().name(), own.jobVersion());
       Optional<LateCounter> counter =
-          catalog.job(version).lateCounters().stream()
-              .filter(each -> each.serves().contains(served))
-              .findAny();
+          counterOf(catalog.job(version), own.query().name(), own.jobVersion());
       ReadingChange reading = own.readingUnder(version, catalog.job(version));
       Optional<Witness> found =
           counter
               .map(its -> catalog.history(its.query()))
               .or(() -> lineage.inVersion(version))
-              .map(history -> new Witness(history, counter));
+              .map(history -> new Witness(history, counter, false));
       found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
-      if (found.isEmpty() || reading == ReadingChange.DIFFERENT) {
+      boolean hasMovedForms = findWitnessesOfMovedFields(catalog, version, own);
+      if (found.isEmpty() || !hasMovedForms || reading == ReadingChange.DIFFERENT) {
         noteUnwitnessed(version, catalog.firstWindowMs(version));
       } else if (reading == ReadingChange.STRICTER
           || (own.jobVersion() < version && found.get().isStricterThan(own))) {
         stricter.add(found.get().history);
       }
     }
+  }
+
+  /**
+   * A late event may be written for any version so far. Only the counter for that version's own
+   * query finds it, if a field has moved. False if there is no such counter.
+   */
+  private boolean findWitnessesOfMovedFields(
+      QueryHistoryCatalog catalog, int version, QueryResultHistory own) {
+    boolean hasAll = true;
+    for (int mover = own.jobVersion() + 1; mover <= version; mover++) {
+      if (own.hasFieldMovedBy(mover, catalog.job(mover))) {
+        Optional<Witness> found =
+            counterOf(catalog.job(version), own.query().name(), mover)
+                .filter(its -> !its.namesGroups() || hasGroupsOf(own, catalog.job(version), its))
+                .map(its -> new Witness(catalog.history(its.query()), Optional.of(its), true));
+        found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
+        hasAll &= found.isPresent();
+      }
+    }
+    return hasAll;
+  }
+
+  private static boolean hasGroupsOf(QueryResultHistory own, Job job, LateCounter counter) {
+    return groupNames(own.job(), own.query()).equals(groupNames(job, counter.query()));
+  }
+
+  private static List<String> groupNames(Job job, Query query) {
+    return query.stated().groupBy().stream().map(field -> job.fields().get(field).name()).toList();
+  }
+
+  private static Optional<LateCounter> counterOf(Job job, String query, int ofVersion) {
+    var served = new LateCounter.Served(query, ofVersion);
+    return job.lateCounters().stream().filter(each -> each.serves().contains(served)).findAny();
   }
 
   /** Accepting the first of some such versions in a row accepts them all. */
@@ -207,27 +252,27 @@ final class LateEventAccount {
   }
 
   /**
-   * Of those that came in one time. One version's counters take much the same events, so it goes by
-   * the one with most.
+   * Of those that came in one time. Among the witnesses of one form, it goes by the one with most.
    *
    * @param mayBeOthers whether the query may have counted none of the witnesses' events
    */
   private UnusedEvents beyondOwn(Stretch came, boolean mayBeOthers) {
-    Map<Integer, UnusedEvents> counted = new HashMap<>();
-    Map<Integer, Long> unnamed = new HashMap<>();
+    Map<Form, UnusedEvents> counted = new HashMap<>();
+    Map<Form, Long> unnamed = new HashMap<>();
     var toBeNamed = new Stretch(came.fromMs(), Math.min(came.toMs(), namedToMs()));
     for (Witness witness : witnesses.values()) {
       counted.merge(
-          witness.version(),
+          witness.form(),
           lateBy(witness, came),
           (some, others) -> some.plus(others.lateBeyond(some)));
       if (witness.counter.filter(its -> !its.namesGroups()).isPresent()) {
-        unnamed.merge(witness.version(), lateBy(witness, toBeNamed).late(), Math::max);
+        unnamed.merge(witness.form(), lateBy(witness, toBeNamed).late(), Math::max);
       }
     }
     long ofAnyGroup =
         unnamed.entrySet().stream()
-            .mapToLong(its -> its.getValue() - (mayBeOthers ? 0 : lateByQuery(its.getKey(), came)))
+            .mapToLong(
+                its -> its.getValue() - (mayBeOthers ? 0 : lateByQuery(its.getKey().version, came)))
             .sum();
     UnusedEvents own =
         lineage.versions().stream()
@@ -250,7 +295,7 @@ final class LateEventAccount {
   private long lateByQuery(int version, Stretch came) {
     return lineage
         .inVersion(version)
-        .map(own -> lateBy(new Witness(own, Optional.empty()), came).late())
+        .map(own -> lateBy(new Witness(own, Optional.empty(), false), came).late())
         .orElse(0L);
   }
 

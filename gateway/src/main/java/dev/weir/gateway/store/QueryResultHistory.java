@@ -61,6 +61,7 @@ final class QueryResultHistory {
 
   private final Map<Integer, RecordLimits> limitsByVersion = new HashMap<>();
   private final Map<Integer, ReadingChange> readingsByVersion = new HashMap<>();
+  private final Map<Integer, Boolean> movesByVersion = new HashMap<>();
   private WindowResult latest;
   private boolean longOver;
   private long newestCommitMs;
@@ -166,6 +167,12 @@ final class QueryResultHistory {
   /** What becomes of this query's input under a later version of the job. */
   ReadingChange readingUnder(int version, Job later) {
     return readingsByVersion.computeIfAbsent(version, any -> ReadingChange.of(job, query, later));
+  }
+
+  /** Whether producers may write one of this query's fields in another way for a later version. */
+  boolean hasFieldMovedBy(int version, Job later) {
+    return movesByVersion.computeIfAbsent(
+        version, any -> ReadingChange.movesAField(job, query, later));
   }
 
   boolean isAsSureAs(QueryResultHistory other) {

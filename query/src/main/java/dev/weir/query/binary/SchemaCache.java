@@ -289,7 +289,7 @@ final class SchemaCache {
    * schema, and the id's events would still be read by the old one, which is yet to be saved.
    */
   CompletableFuture<Boolean> askBeforeReading(int id, long askedNanos) {
-    long patienceMs = isSilent() ? PATIENCE_MS : TRUSTED_FOR.toMillis();
+    long patienceMs = isSilent() ? RETRY_MS : PATIENCE_MS; // Readers may be waiting for the table.
     return CompletableFuture.supplyAsync(
             () -> !refresh(id) || isConfirmed(id, askedNanos) || isReused(id), askersAhead)
         .completeOnTimeout(true, patienceMs, TimeUnit.MILLISECONDS);
