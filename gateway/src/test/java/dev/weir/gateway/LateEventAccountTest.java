@@ -160,17 +160,14 @@ class LateEventAccountTest {
         .isEqualTo(900);
   }
 
-  /** Nodes go on reading the old time, as they do for a field that is dropped. */
   private static String withMovedTime(String file) {
-    return file.replace(
-        "made: {type: timestamp}",
-        "made: {type: timestamp, path: sold}\n  was: {type: timestamp, path: made}");
+    return file.replace("made: {type: timestamp}", "made: {type: timestamp, path: sold}");
   }
 
   @Test
   void thoseWhoseTimeIsWhereALaterVersionLooksForItCountToo() throws Exception {
     publishUntilTheChange();
-    log.changeWithCounters(store, 10, file -> withMovedTime(Log.inEventTime(file)));
+    log.changeKeepingTimes(store, 10, file -> withMovedTime(Log.inEventTime(file)));
     served.add(withLate(count(10), 200).commit());
     served.add(withLate(count(10), 700).with("query", "late:1").commit());
 
@@ -179,7 +176,9 @@ class LateEventAccountTest {
 
   @Test
   void andNothingCountsThemIfThatVersionLacksTheQuery() throws Exception {
-    publishAfter(file -> withMovedTime(renamed(file)), UnaryOperator.identity());
+    publishUntilTheChange();
+    log.changeKeepingTimes(store, 10, file -> withMovedTime(renamed(file)));
+    served.add(count(10).commit(), count(10).with("query", "late:1").commit());
 
     assertThat(highs()).containsExactly("null", "null");
   }

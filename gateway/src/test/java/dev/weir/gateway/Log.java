@@ -118,6 +118,17 @@ public final class Log {
     store.addJobVersion(jobVersion, job, firstMs + nth * windowMs);
   }
 
+  /** The same, with counters too for the times that only earlier versions declare. */
+  public void changeKeepingTimes(ResultStore store, int nth, UnaryOperator<String> edit) {
+    String file = edit.apply(text("pacing-breakdown.yaml"));
+    long fromMs = firstMs + nth * windowMs;
+    counted.add(new LateCounterPlan.Version(++jobVersion, fromMs, JobFile.parse(file)));
+    Job kept = JobFile.parseKeeping(file, new LateCounterPlan(counted).droppedTimes());
+    counted.set(counted.size() - 1, new LateCounterPlan.Version(jobVersion, fromMs, kept));
+    job = new LateCounterPlan(counted).addTo(kept);
+    store.addJobVersion(jobVersion, job, fromMs);
+  }
+
   /** The same with none of its own, as in an earlier format. Later counters serve its queries. */
   public void changeBeforeCounters(ResultStore store, int nth, UnaryOperator<String> edit) {
     change(store, nth, edit);
