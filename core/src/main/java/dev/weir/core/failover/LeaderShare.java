@@ -50,6 +50,13 @@ final class LeaderShare {
     slowness.committed(endMs, nowMs);
   }
 
+  /** The other replica has claimed the shard from this one. */
+  void lost(long nowMs) {
+    if (isPreferred && !offersLead(nowMs)) {
+      slowness.wasFenced(nowMs);
+    }
+  }
+
   /** Takes a heartbeat of the other replica. */
   void hear(Heartbeat partner, boolean leadsLongWindows, long nowMs) {
     isOffered = partner.signs().contains(Heartbeat.Sign.OFFERS_LEAD);

@@ -162,7 +162,7 @@ public final class MergerReplica {
     }
   }
 
-  /** Tells it that the log threw during a step. */
+  /** Tells it that the log, or its spool, threw during a step. */
   public void failed() {
     ledgerEnd = null;
     ledgerTimeoutAtMs = Long.MAX_VALUE;
@@ -177,7 +177,7 @@ public final class MergerReplica {
     try {
       adding.run();
     } catch (UnreadablePartialException e) {
-      observer.corruptPartial(merger.discard(e.partial()));
+      merger.discard(e.partial()).forEach(observer::corruptPartial);
     }
   }
 
@@ -586,6 +586,7 @@ public final class MergerReplica {
   private final class Records implements ShardLog.Listener {
     @Override
     public void claimed(String node, long offset) {
+      boolean wasOwn = state() != CATCHING_UP && claimant.equals(setup.node());
       claimant = node;
       if (publisher != null) {
         publisher.sawClaim();
@@ -593,6 +594,9 @@ public final class MergerReplica {
       detector.ledgerMoved();
       if (offset > ownClaimOffset && !node.equals(setup.node())) {
         leadership.rivalClaimed();
+        if (wasOwn) {
+          share.lost(log.nowMs());
+        }
       }
     }
 

@@ -18,6 +18,9 @@ public interface NodeSlowness {
    */
   boolean shouldOffer(String partner, NodeClose theirs, long nowMs);
 
+  /** A partner has taken over a shard that this node should lead, and had not offered. */
+  void wasFenced(long nowMs);
+
   /** Whether the node has lately proved slow, and so should not claim its share of the lead. */
   boolean isResting(long nowMs);
 }

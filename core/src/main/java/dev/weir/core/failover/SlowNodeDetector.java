@@ -18,6 +18,9 @@ import java.util.function.BooleanSupplier;
  * large shard or slow broker cannot cause, and if the partner would have ended sooner even with one
  * more shard. A slow reader delays both alike.
  *
+ * <p>A node may be so slow that partners fence it before its closes can be compared. Once may be a
+ * pause, but twice within a few windows proves it slow too.
+ *
  * <p>A node that leads nothing has no commits to show that it has recovered. So it takes its share
  * back after a rest, which doubles each time that it proves slow again.
  */
@@ -26,6 +29,7 @@ public final class SlowNodeDetector implements NodeSlowness {
   private static final int SLOW_CLOSES = 3;
   private static final int AMONG_CLOSES = 4;
   private static final int MARGINS_PER_DEADLINE = 40;
+  private static final int FENCED_AGAIN_WINDOWS = 10;
 
   static final int FIRST_REST_WINDOWS = 60;
   private static final int LONGEST_REST_WINDOWS = 8 * FIRST_REST_WINDOWS;
@@ -38,6 +42,7 @@ public final class SlowNodeDetector implements NodeSlowness {
 
   private NodeClose close = new NodeClose(0, 0, 0);
   private long firstCommitMs;
+  private long fencedMs;
   private long restsUntilMs;
   private long restWindows = FIRST_REST_WINDOWS;
 
@@ -82,14 +87,29 @@ public final class SlowNodeDetector implements NodeSlowness {
       return false;
     }
     ends.headSet(close.endMs()).clear();
+    rest(nowMs);
+    return true;
+  }
+
+  @Override
+  public void wasFenced(long nowMs) {
+    long lengthMs = schedule.windowLengthMs();
+    long sinceMs = nowMs - fencedMs;
+    // One pause loses all of its shards at once.
+    if (sinceMs > lengthMs / 2 && sinceMs < FENCED_AGAIN_WINDOWS * lengthMs) {
+      rest(nowMs);
+    }
+    fencedMs = nowMs;
+  }
+
+  private void rest(long nowMs) {
     if (!isResting(nowMs)) {
       long lengthMs = schedule.windowLengthMs();
       boolean isRelapse = nowMs < restsUntilMs + restWindows * lengthMs;
       restWindows =
           isRelapse ? Math.min(LONGEST_REST_WINDOWS, 2 * restWindows) : FIRST_REST_WINDOWS;
-      restsUntilMs = close.endMs() + restWindows * lengthMs;
+      restsUntilMs = schedule.windowOf(nowMs) + restWindows * lengthMs;
     }
-    return true;
   }
 
   /** One commit cannot tell a slow node from a slow shard, unless the node is known to be slow. */

@@ -49,7 +49,7 @@ final class CellBlocks {
           copy(place, its);
         }
       } catch (RuntimeException gone) {
-        throw new UnreadablePartialException(partials[place], gone);
+        throw UnreadablePartialException.blaming(partials[place], gone);
       }
     }
   }

@@ -8,6 +8,7 @@ import dev.weir.core.loss.InputGaps;
 import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -229,7 +230,11 @@ public final class Merger {
                             || !window.hasFewSamples())));
     if (running.lacksAnyOf(windowMs, sure)) {
       learner.catchUp();
-      running.offer(windowMs, sure);
+      try {
+        running.offer(windowMs, sure);
+      } catch (SpoolUnavailableException leftForLater) {
+        running.forget(windowMs);
+      }
     }
   }
 
@@ -259,13 +264,21 @@ public final class Merger {
   }
 
   /**
-   * Forgets the partial of an {@link UnreadablePartialException}, so that its input is missing, and
-   * gives its offset.
+   * Forgets the partial of an {@link UnreadablePartialException}, so that its input is missing. A
+   * spool seldom loses only one, and each would cost a new pass over the window, so those go with
+   * it.
+   *
+   * @return their offsets
    */
-  public long discard(Partial partial) {
+  public List<Long> discard(Partial partial) {
     running.forget(partial.windowMs());
-    memory.discard(partial);
-    return windows.get(partial.windowMs()).discard(partial);
+    PendingWindow window = windows.get(partial.windowMs());
+    List<Long> offsets = new ArrayList<>();
+    for (Partial lost : PartialMemory.lostWith(partial, window.partials())) {
+      memory.discard(lost);
+      offsets.add(window.discard(lost));
+    }
+    return offsets;
   }
 
   /** The offset from which the host must now feed it the partials again, if it dropped any. */
@@ -428,7 +441,7 @@ public final class Merger {
             sums.add(window.partial());
             return draft(windowMs, sums, window.used(), false);
           });
-    } catch (UnreadablePartialException leftToTheClose) {
+    } catch (UnreadablePartialException | SpoolUnavailableException leftToTheClose) {
       return Optional.empty();
     }
   }

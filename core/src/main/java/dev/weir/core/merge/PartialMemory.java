@@ -1,8 +1,10 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.sample.Partial;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -123,6 +125,21 @@ final class PartialMemory {
         ? isOverLimit
         : !waitsForAll
             && (isOverLimit || bytesOf(partial.windowMs()) + partial.bytes() > maxBytes / 2);
+  }
+
+  /** An unreadable partial, and if it was spilled, the others that the spool is seen to lack. */
+  static List<Partial> lostWith(Partial unreadable, List<Partial> held) {
+    List<Partial> lost = new ArrayList<>(List.of(unreadable));
+    for (Partial other : unreadable.isSpilled() ? held : List.<Partial>of()) {
+      try {
+        if (other.isSpilled() && !other.equals(unreadable) && other.sums().remaining() == 0) {
+          lost.add(other);
+        }
+      } catch (SpoolUnavailableException leftToTheNextPass) {
+        break;
+      }
+    }
+    return lost;
   }
 
   void discard(Partial held) {

@@ -72,7 +72,7 @@ final class Rehearsals {
           PretendedSkipping.of(compiled, real, BLOCKS_PRETENDED[pretences])
               .map(partial -> new Window(partial, pretences % 2));
     } catch (RuntimeException malformed) {
-      throw new UnreadablePartialException(real, malformed);
+      throw UnreadablePartialException.blaming(real, malformed);
     }
     pretences += window.isPresent() ? 1 : 0;
     return window;

@@ -9,9 +9,16 @@ public final class UnreadablePartialException extends RuntimeException {
 
   private final transient Partial partial;
 
-  UnreadablePartialException(Partial partial, RuntimeException cause) {
+  private UnreadablePartialException(Partial partial, RuntimeException cause) {
     super("The sums of partial " + partial.header().id() + " cannot be read", cause);
     this.partial = partial;
+  }
+
+  /** What to throw after a failure to read a partial's sums, which may not be its fault. */
+  static RuntimeException blaming(Partial partial, RuntimeException failure) {
+    return failure instanceof SpoolUnavailableException
+        ? failure
+        : new UnreadablePartialException(partial, failure);
   }
 
   public Partial partial() {

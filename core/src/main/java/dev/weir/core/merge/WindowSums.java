@@ -128,7 +128,7 @@ public final class WindowSums {
     try {
       strata.add(partial, partials.size());
     } catch (RuntimeException malformed) {
-      throw new UnreadablePartialException(partial, malformed);
+      throw UnreadablePartialException.blaming(partial, malformed);
     }
     partials.add(partial);
   }

@@ -425,6 +425,29 @@ class MergerReplicaTest {
   }
 
   @Test
+  void aLeaderTakesItsShardBackAfterOnePauseButNotIfItIsSoonFencedAgain() {
+    replica = replica(Toy.COMPILED, new Merger.Settings(1, false, 16, 1 << 20));
+    replica.expectLongWindows();
+    replica.isPreferred(true);
+    runUntil(-1000);
+    fenceAtTheCloseOf(0);
+    assertThat(replica.state()).isEqualTo(ReplicaState.LEADER);
+    publishWindowAt(1, 300);
+    assertThat(log.visible).containsExactly("on time");
+
+    fenceAtTheCloseOf(2);
+    assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
+  }
+
+  private void fenceAtTheCloseOf(int n) {
+    runUntil(n * Toy.WINDOW_MS + 300);
+    log.claim("other");
+    PublicationLedger ledger = PublicationLedger.startingAt(window(n + 1));
+    log.unread.add(listener -> listener.published(ledger));
+    beatUntil(n * Toy.WINDOW_MS + 6000, Set.of(LEADS));
+  }
+
+  @Test
   void aCommitWhoseAnswerWasLostIsNotRepeated() {
     log.losesCommitReply = true;
     assertThat(publishAt(300)).containsExactly("on time");

@@ -138,6 +138,20 @@ class SlowNodeDetectorTest {
     assertThat(done.lastClose(window(2))).isEmpty();
   }
 
+  @Test
+  void aNodeRestsIfItIsFencedAgainSoonButNotForTheShardsOfOnePause() {
+    var node = new SlowNodeDetector(SCHEDULE, () -> false);
+    node.wasFenced(window(2) - 50);
+    node.wasFenced(window(2) + 50);
+    assertThat(node.isResting(window(3))).isFalse();
+    node.wasFenced(window(20));
+    assertThat(node.isResting(window(21))).isFalse();
+
+    node.wasFenced(window(22));
+    assertThat(node.isResting(window(21 + FIRST_REST_WINDOWS))).isTrue();
+    assertThat(node.isResting(window(22 + FIRST_REST_WINDOWS))).isFalse();
+  }
+
   private void start(int nodes, int shardsEach) {
     var detectors =
         IntStream.range(0, nodes)

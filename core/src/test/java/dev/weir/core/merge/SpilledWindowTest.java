@@ -2,6 +2,8 @@ package dev.weir.core.merge;
 
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.AdTraffic.Keys;
@@ -15,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +40,8 @@ class SpilledWindowTest {
   private AdJob job;
   private long maxBytes;
   private int readings;
+  private int lostFrom = Integer.MAX_VALUE;
+  private int failingReading;
 
   @ParameterizedTest
   @CsvSource({"true,0", "true,3", "true,1000", "false,0", "false,3", "false,1000"})
@@ -94,6 +99,41 @@ class SpilledWindowTest {
         .extracting(i -> merger.accept(topic.get(i), i, LATE_MS))
         .startsWith(true)
         .endsWith(false);
+  }
+
+  @Test
+  void allThatTheTopicHasLostIsDiscardedAfterOnePass() {
+    read(FEW_CAMPAIGNS, AdJob.Reading.ALL);
+    Merger merger = merger(true, new Spool(0));
+    int half = topic.size() / WINDOWS;
+    IntStream.range(0, half).forEach(i -> merger.accept(topic.get(i), i, LATE_MS));
+    lostFrom = half / 2;
+
+    var first =
+        catchThrowableOfType(UnreadablePartialException.class, () -> merger.draft(window(0)));
+
+    assertThat(merger.discard(first.partial()))
+        .hasSizeGreaterThan(1)
+        .containsExactlyInAnyOrderElementsOf(LongStream.range(lostFrom, half).boxed().toList());
+    assertThat(merger.draft(window(0)).decision().partials()).hasSize(lostFrom);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFetchThatFailsCostsNoPartial(boolean isAtTheClose) {
+    read(FEW_CAMPAIGNS, AdJob.Reading.ALL);
+    Merger merger = merger(true, new Spool(0));
+    long nowMs = isAtTheClose ? LATE_MS : window(0) + 1;
+    failingReading = 2;
+
+    IntStream.range(0, topic.size() / WINDOWS).forEach(i -> merger.accept(topic.get(i), i, nowMs));
+    if (isAtTheClose) {
+      assertThatThrownBy(() -> merger.draft(window(0)))
+          .isInstanceOf(SpoolUnavailableException.class);
+    }
+
+    assertThat(readings).isGreaterThanOrEqualTo(failingReading);
+    assertPublishes(merger, 0);
   }
 
   private void read(int campaigns, AdJob.Reading reading) {
@@ -157,8 +197,10 @@ class SpilledWindowTest {
     public Optional<Supplier<Optional<Partial>>> leaveInTopic(long offset) {
       return Optional.of(
           () -> {
-            readings++;
-            return Optional.of(topic.get((int) offset));
+            if (++readings == failingReading) {
+              throw new SpoolUnavailableException("No fetch", new IllegalStateException());
+            }
+            return Optional.of(topic.get((int) offset)).filter(any -> offset < lostFrom);
           });
     }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,7 +92,8 @@ final class FileSumsSpool implements SumsSpool {
       file.readFully(sums);
       return sums;
     } catch (IOException e) {
-      throw new KafkaException("Cannot read a window's partials back from " + folder, e);
+      LOG.warn("A partial cannot be read back from {}: {}", folder, e.toString());
+      return new byte[0];
     }
   }
 

@@ -6,6 +6,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.ShardAdvice;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.SpoolUnavailableException;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
@@ -78,7 +79,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
       replica.step();
     } catch (AuthorizationException e) {
       throw e;
-    } catch (KafkaException e) {
+    } catch (KafkaException | SpoolUnavailableException e) {
       if (replica.state().leads() || log.nowMs() - warnedMs > windowMs) {
         warnedMs = log.nowMs();
         LOG.warn("Shard {} failed here in state {}: {}", shard, replica.state(), e.toString());

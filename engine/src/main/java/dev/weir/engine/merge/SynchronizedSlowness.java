@@ -29,6 +29,11 @@ final class SynchronizedSlowness implements NodeSlowness {
   }
 
   @Override
+  public synchronized void wasFenced(long nowMs) {
+    detector.wasFenced(nowMs);
+  }
+
+  @Override
   public synchronized boolean isResting(long nowMs) {
     return detector.isResting(nowMs);
   }

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.merge.SpoolUnavailableException;
 import dev.weir.core.merge.SumsSpool;
 import dev.weir.core.sample.Partial;
 import dev.weir.kafka.follow.RecordSink;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** A spool that leaves in the partials topic what another has no room for. For one thread. */
@@ -37,13 +39,29 @@ final class TopicBackedSpool implements SumsSpool {
   }
 
   private Optional<Partial> read(long offset) {
-    reader = reader == null ? readers.get() : reader;
+    try {
+      reader = reader == null ? readers.get() : reader;
+      return fetch(offset);
+    } catch (KafkaException e) {
+      closeReader();
+      throw new SpoolUnavailableException("Cannot fetch offset " + offset + " of " + partials, e);
+    }
+  }
+
+  private Optional<Partial> fetch(long offset) {
     List<Partial> found = new ArrayList<>();
-    reader.readRange(
-        partials,
-        offset,
-        offset + 1,
-        RecordSink.of(record -> Partial.parse(record.value()).ifPresent(found::add)).mending());
+    try {
+      reader.readRange(
+          partials,
+          offset,
+          offset + 1,
+          RecordSink.of(record -> Partial.parse(record.value()).ifPresent(found::add)).mending());
+    } catch (KafkaException e) {
+      // A fetch from beyond the end of a log that was cut back fails too.
+      if (offset < reader.end(partials)) {
+        throw e;
+      }
+    }
     return found.stream().findFirst();
   }
 

@@ -1,9 +1,11 @@
 package dev.weir.engine.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.merge.SpoolUnavailableException;
 import dev.weir.core.merge.SumsSpool;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.OffsetSpan;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class TopicBackedSpoolTest {
@@ -40,6 +43,19 @@ class TopicBackedSpoolTest {
     assertThat(fetch(8, 8, second).orElseThrow().sumsAsBytes()).isEqualTo(second.sumsAsBytes());
     assertThat(fetch(5, 5, first).orElseThrow().sumsAsBytes()).isEqualTo(first.sumsAsBytes());
     assertThat(fetch(5, 8, second)).isEmpty();
+  }
+
+  @Test
+  void aFetchThatFailsShowsALossOnlyIfTheLogEndsBeforeIt() {
+    consumer.updateEndOffsets(Map.of(PARTIALS, 8L));
+
+    assertThat(failToFetch(8)).isEmpty();
+    assertThatThrownBy(() -> failToFetch(7)).isInstanceOf(SpoolUnavailableException.class);
+  }
+
+  private Optional<Partial> failToFetch(long offset) {
+    consumer.setPollException(new TimeoutException("No answer"));
+    return spool.leaveInTopic(offset).orElseThrow().get();
   }
 
   private static Partial partial(int events) {
