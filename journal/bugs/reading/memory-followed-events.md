@@ -17,7 +17,7 @@ Only under `--exact` did their sums spill. Any other merger left out each partia
 - A partial that is left out all the same is logged, once in a window's length.
 
 **Cost.** Sums between one and one and a half times the limit now go to a file. Past the file's limit, a partial is fetched twice.
-A fetch that fails counts as a corrupt partial, so readers are asked for its offsets again.
+A partial that [has gone from there](../publishing/lost-spilled-partials.md) counts as corrupt, so readers are asked for its offsets again.
 
 **What is left** (KNOWN-21). Offsets stay in the heap: about 300 bytes a partial, and 48 for each further partition. They now have twice the room that they had.
 A partial that skipped also leaves 8 bytes for each stratum, and its blocks for the head. By computation, the default heap holds about 120 such partials of 75,000 strata, where it held 35.
