@@ -22,5 +22,5 @@ A decision of an earlier release has one position, which becomes that of every l
 
 ## What it costs
 
-Lanes take turns to write, so a long recount of one delays the others' results. A version's lanes share the heap equally, whatever they need.
+Lanes take turns to write, though small results [share a transaction](../bugs/low-priority/many-lanes-of-short-windows.md). So a long recount of one delays the others' results. A version's lanes share the heap equally, whatever they need.
 A lane whose table outgrew the heap waits until [a later version drops that table](../bugs/low-priority/outgrown-table-and-deleted-topic.md).

@@ -25,8 +25,11 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.follow.PartitionTail;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -56,6 +59,29 @@ final class UniqueResultLog implements AutoCloseable {
 
   /** One lane's step from a position to the next, which a commit makes. */
   record Move(Lane lane, JobManifest version, Position from, Position to) {}
+
+  /** One lane's results for a window. */
+  private static final class Write {
+    final Move move;
+    final List<UniqueWindows.Answer> answers;
+    final BooleanSupplier isRight;
+
+    /** Guarded by the log. */
+    boolean isCommitted;
+
+    Write(Move move, List<UniqueWindows.Answer> answers, BooleanSupplier isRight) {
+      this.move = move;
+      this.answers = answers;
+      this.isRight = isRight;
+    }
+
+    long rows() {
+      return answers.stream().mapToLong(UniqueWindows.Answer::rows).sum();
+    }
+  }
+
+  /** Those whose lanes wait for the lock. */
+  private final Queue<Write> waiting = new ConcurrentLinkedQueue<>();
 
   private final NodeContext context;
   private final TopicPartition results;
@@ -164,9 +190,13 @@ final class UniqueResultLog implements AutoCloseable {
     }
   }
 
+  private boolean isAtStartOf(Move move) {
+    return positionOf(move.lane()).equals(Optional.of(move.from()));
+  }
+
   /** Throws if there has been a new claim, and that found the lane somewhere else. */
   private LanePositions after(Move move) {
-    if (!positionOf(move.lane()).equals(Optional.of(move.from()))) {
+    if (!isAtStartOf(move)) {
       throw new LanePublisher.LeadLost();
     }
     return positions.with(move.lane(), move.to());
@@ -174,61 +204,108 @@ final class UniqueResultLog implements AutoCloseable {
 
   /**
    * Publishes a window's results, one for each of the lane's queries, or else aborts them all.
+   * Small results of other lanes that are waiting go in the same transaction, since a short window
+   * leaves time for only a few.
    *
    * @param turn waits until rows may be sent, and gives the time by which that must be over
+   * @param isRight another lane's thread may ask it, while this call waits
    */
-  synchronized Ending write(
+  Ending write(
       Move move, List<UniqueWindows.Answer> answers, LongSupplier turn, BooleanSupplier isRight) {
-    Job job = context.history().get().outline(move.version());
-    long endMs = move.to().nextMs();
-    var decision =
-        new UniqueDecision(
-            endMs - job.windowLengthMs(),
-            endMs,
-            answers.stream().map(UniqueWindows.Answer::outcome).toList(),
-            Optional.of(move.lane()),
-            after(move));
+    var own = new Write(move, answers, isRight);
+    waiting.add(own);
+    synchronized (this) {
+      waiting.remove(own);
+      if (own.isCommitted) {
+        return Ending.COMMITTED;
+      }
+      turn.getAsLong();
+      return writeAll(withCompany(own), turn);
+    }
+  }
+
+  /** So few rows are never cut short, which would be held against the wrong lane. */
+  private List<Write> withCompany(Write first) {
+    List<Write> all = new ArrayList<>(List.of(first));
+    long rows = first.rows();
+    for (Write other : waiting) {
+      if (!other.isCommitted
+          && rows + other.rows() <= RowPacer.FIRST_ROWS
+          && other.move.version().equals(first.move.version())
+          && isAtStartOf(other.move)
+          && other.isRight.getAsBoolean()) {
+        all.add(other);
+        rows += other.rows();
+      }
+    }
+    return all;
+  }
+
+  private Ending writeAll(List<Write> all, LongSupplier turn) {
+    Move first = all.get(0).move;
+    Job job = context.history().get().outline(first.version());
+    List<UniqueDecision> made = new ArrayList<>();
+    for (Write each : all) {
+      Move move = each.move;
+      long endMs = move.to().nextMs();
+      made.add(
+          new UniqueDecision(
+              endMs - job.windowLengthMs(),
+              endMs,
+              each.answers.stream().map(UniqueWindows.Answer::outcome).toList(),
+              Optional.of(move.lane()),
+              made.isEmpty()
+                  ? after(move)
+                  : lastOf(made).positions().with(move.lane(), move.to())));
+    }
     return resigningOnFailure(
         () -> {
           receipts.begin(ResultLayout.of(job), context.batchLimits().of(results.topic()));
-          boolean isWhole = sendAll(move.version(), decision, answers, turn);
-          if (!isWhole || !isRight.getAsBoolean()) {
+          boolean isWhole = sendAll(all, made, turn);
+          if (!isWhole || !all.stream().allMatch(each -> each.isRight.getAsBoolean())) {
             writer.abort();
             return isWhole ? Ending.TURNED_LATE : Ending.CUT_SHORT;
           }
           receipts.commit();
-          positions = decision.positions();
+          positions = lastOf(made).positions();
+          all.forEach(each -> each.isCommitted = true);
           receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
           return Ending.COMMITTED;
         });
+  }
+
+  private static UniqueDecision lastOf(List<UniqueDecision> made) {
+    return made.get(made.size() - 1);
   }
 
   /**
    * The ledger may be on another broker than the results. It goes first, so that the transaction
    * hides no live result while it waits for that broker.
    */
-  private boolean sendAll(
-      JobManifest version,
-      UniqueDecision decision,
-      List<UniqueWindows.Answer> answers,
-      LongSupplier turn) {
-    byte[] bytes = decision.toBytes();
-    var inLedger = writer.send(ledger.stateRecord(bytes));
+  private boolean sendAll(List<Write> all, List<UniqueDecision> made, LongSupplier turn) {
+    var inLedger = writer.send(ledger.stateRecord(lastOf(made).toBytes()));
     writer.flush();
     KafkaFutures.await(inLedger);
     var pacer = new RowPacer(context.clock()::nowMs, turn.getAsLong(), receipts::awaitSent);
-    writer.send(ledger.recordIn(decisions, TopicNames.uniqueKey(), bytes));
-    for (UniqueWindows.Answer answer : answers) {
-      long dueMs =
-          answer.outcome().late()
-              ? Transactions.NO_DEADLINE
-              : decision.endMs() + answer.query().deadlineMs();
-      answer.records().forEach(part -> send(part, version, bytes, dueMs, pacer));
+    for (int i = 0; i < all.size(); i++) {
+      send(all.get(i), made.get(i), pacer);
     }
     if (!pacer.isCutShort()) {
       receipts.flush();
     }
     return !pacer.isCutShort();
+  }
+
+  private void send(Write write, UniqueDecision decision, RowPacer pacer) {
+    byte[] bytes = decision.toBytes();
+    writer.send(ledger.recordIn(decisions, TopicNames.uniqueKey(), bytes));
+    for (UniqueWindows.Answer answer : write.answers) {
+      long dueMs =
+          answer.outcome().late()
+              ? Transactions.NO_DEADLINE
+              : decision.endMs() + answer.query().deadlineMs();
+      answer.records().forEach(part -> send(part, write.move.version(), bytes, dueMs, pacer));
+    }
   }
 
   private void send(byte[] part, JobManifest version, byte[] decision, long dueMs, RowPacer pacer) {

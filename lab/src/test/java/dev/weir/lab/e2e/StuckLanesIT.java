@@ -18,10 +18,21 @@ import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.engine.read.SourcesInput;
 import dev.weir.engine.scan.RangeScan;
 import dev.weir.engine.scan.RangeScanner;
+import dev.weir.engine.unique.Lane;
+import dev.weir.engine.unique.UniqueDecision;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -33,6 +44,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StuckLanesIT {
   /** With their notes, about twice as many as the node has room for. */
   private static final int ROWS = 25_000;
+
+  private static final int LANES = 8;
 
   private static final String NOTES = ", notes: {type: text}";
   private static final String JOB =
@@ -121,6 +134,55 @@ class StuckLanesIT {
         assertThat(thrown instanceof TimeoutException).as("%s", thrown).isFalse();
       } finally {
         ticking.abandon();
+      }
+    }
+  }
+
+  /** A commit's marker takes an offset, so decisions at adjacent ones were committed together. */
+  @Test
+  void manyLanesOfShortWindowsShareTransactionsAndMissNoWindow() throws Exception {
+    String prefix = "lane" + System.nanoTime() + "-";
+    var sources =
+        new StringBuilder(
+            "sources:\n  ads: {topic: impressions, fields: {t: {type: timestamp}}}\n");
+    var queries =
+        new StringBuilder(
+            """
+            queries:
+              timed:
+                sql: SELECT COUNT(*) AS n FROM ads GROUP BY TUMBLE(t, INTERVAL '1' SECOND)
+            """);
+    for (int i = 0; i < LANES; i++) {
+      sources.append("  s%d: {topic: %s%d, fields: {g: {type: text}}}\n".formatted(i, prefix, i));
+      queries.append(
+          "  low%d: {priority: low, sql: \"SELECT COUNT(*) AS n FROM s%<d GROUP BY TUMBLE(INTERVAL '1' SECOND)\"}\n"
+              .formatted(i));
+    }
+    try (Site site = new Site(folder, "2s", sources.append(queries).toString());
+        Admin admin = site.kafka().admin();
+        var reader = new TopicReader(site.kafka())) {
+      site.createInput(1, "LogAppendTime");
+      var stamped = Map.of("message.timestamp.type", "LogAppendTime");
+      var topics =
+          IntStream.range(0, LANES)
+              .mapToObj(i -> new NewTopic(prefix + i, 1, (short) 1).configs(stamped));
+      admin.createTopics(topics.toList()).all().get();
+      site.startNode("--roles", "reader,merger");
+      site.awaitWindows(
+          all -> all.stream().filter(its -> its.query().startsWith("low")).count() >= 20L * LANES);
+
+      NavigableMap<Long, UniqueDecision> byOffset = new TreeMap<>();
+      reader.readAll(
+          site.topics().decisions(),
+          RecordSink.of(
+                  its ->
+                      byOffset.put(its.offset(), UniqueDecision.parse(its.value()).orElseThrow()))
+              .unless(its -> !Arrays.equals(its.key(), TopicNames.uniqueKey())));
+      assertThat(byOffset.keySet()).anyMatch(offset -> byOffset.containsKey(offset + 1));
+      Map<Optional<Lane>, Long> endsMs = new HashMap<>();
+      for (UniqueDecision next : byOffset.values()) {
+        assertThat(next.windowMs()).isEqualTo(endsMs.getOrDefault(next.lane(), next.windowMs()));
+        endsMs.put(next.lane(), next.endMs());
       }
     }
   }
