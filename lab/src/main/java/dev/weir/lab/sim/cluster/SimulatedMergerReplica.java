@@ -18,9 +18,6 @@ final class SimulatedMergerReplica implements MergerReplica.Observer {
   private final MergerReplica replica;
   private long nextHeartbeatMs;
 
-  /** How many long windows it has had to add up again at their close. */
-  int windowsAddedAgain;
-
   SimulatedMergerReplica(
       SimulatedCluster cluster, SimulatedNode node, int shard, List<String> replicas) {
     this.cluster = cluster;
@@ -74,11 +71,6 @@ final class SimulatedMergerReplica implements MergerReplica.Observer {
   // The witness hears of a result from the log, since a replica may never learn of its commit.
   @Override
   public void published(Result result, MergeDecision decision) {}
-
-  @Override
-  public void addedAgain(int partials) {
-    windowsAddedAgain++;
-  }
 
   @Override
   public void corruptPartial(long offset) {}

@@ -2,6 +2,7 @@ package dev.weir.lab.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.job.ShardAdvice;
 import dev.weir.lab.sim.cluster.SimulationAuditor.Intake;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -39,10 +40,18 @@ class StartUnderLoadTest {
   /** Busy readers have no time for both windows, and must know that before they read the second. */
   @Test
   void aFirstWindowThatIsLateAlreadyLeavesTheSecondItsTime() {
-    SimulatedCluster cluster = startedAt(9000, 3 * RATE);
+    SimulatedCluster cluster = startedAt(9000, 3 * RATE, 2);
 
     assertWholeAndOnTime(1, cluster);
     assertThat(cluster.witness().intake(0).delayMs()).isLessThan(SimulatedJobs.WINDOW_MS / 2);
+  }
+
+  @Test
+  void inALargeJobAllReadersGetTheirPartitionsAtOnce() {
+    SimulatedCluster cluster = startedAt(1000, RATE, 4);
+    assertThat(cluster.nodes()).allMatch(node -> node.membership().partitions().isEmpty());
+
+    assertWholeAndOnTime(0, cluster);
   }
 
   private static void assertWholeAndOnTime(int window, SimulatedCluster cluster) {
@@ -55,24 +64,25 @@ class StartUnderLoadTest {
   }
 
   private static SimulatedCluster startedAt(long startMs) {
-    return startedAt(startMs, RATE);
+    return startedAt(startMs, RATE, 2);
   }
 
-  private static SimulatedCluster startedAt(long startMs, int rate) {
+  private static SimulatedCluster startedAt(long startMs, int rate, int shards) {
     var costs = new CpuCosts(20_000, 380_000, 0, 400, 4, 10_000);
     var load = new BaseLoad(rate, 1, 1, 5 * READERS);
     var traffic = new Traffic(load, BurstSchedule.NONE, Set.of(Scenario.NO_KEYS), 1);
     var producers = new PackedBatchGenerator(traffic);
     var cluster =
         new SimulatedCluster(
-            SimulationConfig.of(SimulatedJobs.pacing(95), producers, List.of(), 2, costs, 1)
+            SimulationConfig.of(SimulatedJobs.pacing(95), producers, List.of(), shards, costs, 1)
                 .keepingLog());
     cluster.runUntil(startMs);
     for (int reader = 0; reader < READERS; reader++) {
       if (reader % 4 == 0) {
-        cluster.start(SimulatedNodeSpec.merger(1));
+        cluster.start(SimulatedNodeSpec.merger(1)).isCold = ShardAdvice.showsLargeJob(shards);
       }
       SimulatedNode node = cluster.start(SimulatedNodeSpec.reader(1));
+      node.isCold = ShardAdvice.showsLargeJob(shards);
       node.cpuShare = 1 / 3.0;
       cluster.after(3000, () -> node.cpuShare = 1);
       cluster.runUntil(cluster.elapsedMs() + (reader == 0 ? 500 : 250));
