@@ -9,9 +9,9 @@
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
-| START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
+| START-9 | With a million groups, [a job that starts under load](../decisions/starting-under-load.md) skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
-| HELP-1 | [A rescue misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s or more to save | `PeakFaultsTest` |
+| HELP-1 | [A loan misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s to save, and a rescue if they take 0.8 s | `PeakFaultsTest` |
 | J-39 | A result that turns late while it is written [is written twice](time/written-twice.md) | `OverloadedMergerTest` |
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries [all wait](tables/sources-wait-for-table.md#an-attempt-at-what-is-left-which-failed) for a table that cannot be read | `TableReadyGateTest` |

@@ -43,6 +43,8 @@ Sampling them itself would take two round trips, and saving the partial two more
 
 The first two only move the edge, and let a single pause start a skip in a window that would have been exact. They need a trial of that cost on real nodes.
 
+**A third look** traced the case at 250 ms. All three readers are then short, so no helper has time, and the last partials come at 1.6 s. Only a later cutoff for every job would save it. Nothing was changed.
+
 J-58 did not show on 32 simulated readers with 96 partitions, whose links paused for up to 0.5 s: none of 72 windows missed input.
 
 **Tests.** `SharedBacklogTest.helpersThatLoseMostOfTheirCpuAtACloseLeaveNothingUnread`, which was expected to fail, three in `LendingTest`, and `SlowTurnsTest`.
