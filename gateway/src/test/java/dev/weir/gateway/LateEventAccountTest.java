@@ -160,6 +160,29 @@ class LateEventAccountTest {
         .isEqualTo(900);
   }
 
+  private static String withMovedTime(String file) {
+    return file.replace("made: {type: timestamp}", "made: {type: timestamp, path: sold}");
+  }
+
+  @Test
+  void thoseWhoseTimeIsWhereALaterVersionLooksForItCountToo() throws Exception {
+    publishUntilTheChange();
+    log.changeKeepingTimes(store, 10, file -> withMovedTime(Log.inEventTime(file)));
+    served.add(withLate(count(10), 200).commit());
+    served.add(withLate(count(10), 700).with("query", "late:1").commit());
+
+    assertThat(highs()).containsExactly("1900", "901");
+  }
+
+  @Test
+  void andNothingCountsThemIfThatVersionLacksTheQuery() throws Exception {
+    publishUntilTheChange();
+    log.changeKeepingTimes(store, 10, file -> withMovedTime(renamed(file)));
+    served.add(count(10).commit(), count(10).with("query", "late:1").commit());
+
+    assertThat(highs()).containsExactly("null", "null");
+  }
+
   @Test
   void aLostCountLeavesNoUpperBound() throws Exception {
     publishUntilTheChange();
