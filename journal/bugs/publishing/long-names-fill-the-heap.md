@@ -20,7 +20,7 @@ A late window's draft has a second table beside the live one, and an eviction co
 
 **Fix.** The bytes of a name beyond its first 64 are charged three times as much. Jobs with shorter names have the same room as before.
 
-**Cost.** With names of a kilobyte a merger keeps about half as many groups: 12,000 to 13,000 a window in that run, where it tried to keep 23,000 or more. A job that fitted only through the heap's slack now needs a larger heap to stay exact.
+**Cost.** With names of a kilobyte a merger keeps about a third as many groups. One with all three shards keeps 8,100 a window in that run, where it kept 23,000 just before it exited. A job that fitted only through the heap's slack now needs a larger heap to stay exact.
 
 **Not tried.** Sharing one copy between the table, the groups and the eviction would win that back.
 
