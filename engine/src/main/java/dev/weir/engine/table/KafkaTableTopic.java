@@ -32,6 +32,11 @@ public record KafkaTableTopic(KafkaSettings kafka, TopicEndsProbe probe, String 
   }
 
   @Override
+  public CompletableFuture<Long> askForEpochEnd(TopicEnds ends, int partition, int epoch) {
+    return probe.askForEpochEnd(ends, partition, epoch);
+  }
+
+  @Override
   public Records open(List<Node> leaders, long[] from) {
     return new TimeOrderedRecords(kafka, name, leaders, from);
   }

@@ -1,5 +1,6 @@
 package dev.weir.engine.table;
 
+import dev.weir.engine.WorkerThread;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.SetupException;
@@ -41,6 +42,8 @@ import org.apache.kafka.common.record.TimestampType;
  * written. If the copy has no rows, only brokers' timestamps can show that a row is as it was.
  */
 public final class TableAtMove {
+
+  private static final int MOST_TAIL_TRIES = 500;
 
   private final FollowedTable table;
   private final long untilMs;
@@ -124,9 +127,26 @@ public final class TableAtMove {
   private static boolean goesOnIn(TableTopic topic, SourceReach saved) {
     try {
       TopicEnds ends = KafkaFutures.await(topic.askForEnds());
-      return ends.topicId().equals(saved.topicId()) && !ends.isBefore(saved.offsets());
+      return ends.topicId().equals(saved.topicId()) && !ends.isBefore(saved.offsets()) && keepsTail(topic, ends, saved);
     } catch (UnknownTopicOrPartitionException absent) {
       return saved.isAbsent();
+    }
+  }
+
+  private static boolean keepsTail(TableTopic topic, TopicEnds ends, SourceReach saved) {
+    long[] copied = saved.offsets().stream().mapToLong(Long::longValue).toArray();
+    var check = new TailCheck(topic, ends, copied, saved.lastRecords());
+    try {
+      for (int tries = 0; tries < MOST_TAIL_TRIES; tries++) {
+        TailCheck.Verdict verdict = check.advance();
+        if (verdict != TailCheck.Verdict.PENDING) {
+          return verdict == TailCheck.Verdict.KEPT;
+        }
+        WorkerThread.rest(20);
+      }
+      return true; // Nodes make the same check before they go on.
+    } finally {
+      check.records().close();
     }
   }
 
@@ -280,7 +300,7 @@ public final class TableAtMove {
         endPart();
       }
       long freshMs = reach.freshMs() + aheadMs;
-      reach = new SourceReach(reach.topicId(), reach.offsets(), freshMs, false, false, false);
+      reach = new SourceReach(reach.topicId(), reach.offsets(), freshMs, false, false, false, reach.lastRecords());
       settledMs = Math.max(settledMs, freshMs);
     }
     endPart();

@@ -1,5 +1,8 @@
 package dev.weir.engine.table;
 
+import dev.weir.query.table.TableStep.LastRecord;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.weir.kafka.probe.TopicEnds;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedTable;
@@ -51,6 +54,9 @@ final class TableCopier implements AutoCloseable {
   /** A topic that goes within this time of being read to its end is taken to have been whole. */
   private static final long WATCHED_WITHIN_MS = 15_000;
 
+  /** No broker is stopped, restored and started again between two looks that are so close. */
+  private static final long UNBROKEN_WITHIN_MS = 3000;
+
   /** So many records in a row are not all those of one broker whose clock is ahead. */
   private static final int ORDERLY_RECORDS = 64;
 
@@ -70,6 +76,8 @@ final class TableCopier implements AutoCloseable {
   private TableTopic.Records records;
   private List<Long> heardEnds = List.of();
   private List<Node> leaders = List.of();
+  private List<Integer> leaderEpochs = List.of();
+  private long heardMs;
   private String topicId;
   private long freshMs;
   private Look look;
@@ -91,6 +99,10 @@ final class TableCopier implements AutoCloseable {
   // By partition: the next to copy, and the next to read, which is before that in a sweep.
   private long[] offsets;
   private long[] positions = {};
+  private final Map<Integer, LastRecord> lastRecords = new TreeMap<>();
+
+  /** Null unless one is under way. No record is copied meanwhile. */
+  private TailCheck tailCheck;
 
   /** What was lost since it was last fresh, or null. */
   private LostRecords lost;
@@ -178,6 +190,7 @@ final class TableCopier implements AutoCloseable {
     topicId = from.topicId();
     freshMs = from.freshMs();
     offsets = from.offsets().stream().mapToLong(Long::longValue).toArray();
+    from.lastRecords().forEach(each -> lastRecords.put(each.partition(), each));
     isAbsent = from.isAbsent();
     watchedMs = topicId.isEmpty() ? nowMs : 0;
     if (from.sweeps() || from.rereads()) {
@@ -196,7 +209,7 @@ final class TableCopier implements AutoCloseable {
     boolean sweeps = sweep != null && sweep.isOfNewTopic();
     boolean rereads = sweep != null && sweep.rereads();
     boolean isStillEmpty = sweeps && !sweep.hasMetRecord();
-    return new SourceReach(topicId, copied(), freshMs, sweeps, isAbsent || isStillEmpty, rereads);
+    return new SourceReach(topicId, copied(), freshMs, sweeps, isAbsent || isStillEmpty, rereads, List.copyOf(lastRecords.values()));
   }
 
   /** Whether it goes on from some earlier copy's rows, so that new records are changes to those. */
@@ -299,6 +312,7 @@ final class TableCopier implements AutoCloseable {
         conclude();
       } else {
         lookAtEnds(nowMs);
+        checkTail(nowMs);
         copy(mostBytes / 16, nowMs);
       }
     } catch (KafkaException e) {
@@ -449,13 +463,7 @@ final class TableCopier implements AutoCloseable {
       return;
     }
     if (!topicId.isEmpty() && (!topicId.equals(ends.topicId()) || ends.isBefore(look.copied))) {
-      LOG.warn(
-          "Topic {} was made again or has lost records, so table {} is read from its start",
-          table.topic(),
-          table.name());
-      loseTopic(nowMs);
-      offsets = new long[0];
-      begin(new Sweep(/* isOfNewTopic= */ true, /* rereads= */ false));
+      startOver(nowMs);
     } else if (isAbsent && (lost != null || LostRecords.hasWithdrawn(batch))) {
       // It never went: brokers had only not heard of it yet.
       begin(new Sweep(sweep != null && sweep.isOfNewTopic(), /* rereads= */ true));
@@ -474,10 +482,40 @@ final class TableCopier implements AutoCloseable {
     }
     heardEnds = ends.offsets();
     // A consumer would stay with a deposed leader, which answers with nothing new.
-    if (records == null || !leaders.equals(ends.leaders())) {
+    boolean isUnbroken =
+        leaders.equals(ends.leaders())
+            && leaderEpochs.equals(ends.leaderEpochs())
+            && (nowMs - heardMs <= UNBROKEN_WITHIN_MS || lastRecords.isEmpty());
+    heardMs = nowMs;
+    if ((records == null && tailCheck == null) || !isUnbroken) {
       leaders = ends.leaders();
-      open(ends.offsets().size());
+      leaderEpochs = ends.leaderEpochs();
+      closeConsumer();
+      tailCheck = lastRecords.isEmpty() ? null : new TailCheck(topic, ends, offsets, lastRecords.values());
+      if (tailCheck == null) {
+        open();
+      }
     }
+  }
+
+  private void checkTail(long nowMs) {
+    TailCheck.Verdict verdict = tailCheck == null ? TailCheck.Verdict.PENDING : tailCheck.advance();
+    if (verdict == TailCheck.Verdict.CUT_BACK) {
+      startOver(nowMs);
+    } else if (verdict == TailCheck.Verdict.KEPT) {
+      open();
+    }
+  }
+
+  private void startOver(long nowMs) {
+    LOG.warn(
+        "Topic {} was made again or has lost records, so table {} is read from its start",
+        table.topic(),
+        table.name());
+    loseTopic(nowMs);
+    offsets = new long[0];
+    lastRecords.clear();
+    begin(new Sweep(/* isOfNewTopic= */ true, /* rereads= */ false));
   }
 
   /** A topic that went while nobody was reading it may have had changes to any row. */
@@ -504,11 +542,18 @@ final class TableCopier implements AutoCloseable {
     sweep = next;
   }
 
-  private void open(int partitions) {
-    closeConsumer();
+  /** It takes over the consumer of a check that has passed, unless a sweep must read earlier. */
+  private void open() {
+    int partitions = leaders.size();
+    if (tailCheck != null && sweep == null) {
+      records = tailCheck.records();
+      tailCheck = null;
+    } else {
+      closeConsumer();
+    }
     offsets = Arrays.copyOf(offsets, Math.max(offsets.length, partitions));
     positions = Arrays.copyOf(sweep == null ? offsets : positions, partitions);
-    records = topic.open(leaders, positions);
+    records = records == null ? topic.open(leaders, positions) : records;
     if (sweep != null && sweep.rereads()) {
       trimmed().forEach(partition -> sweep.gone().add(partition, 0));
     }
@@ -525,7 +570,8 @@ final class TableCopier implements AutoCloseable {
   /** Takes the oldest record that is left, if it can. */
   private boolean takeNext(long nowMs) {
     var record = records.peek(heardEnds).orElse(null);
-    if (record == null) {
+    // One of a new leader waits for the next look, which has the log checked.
+    if (record == null || record.leaderEpoch().orElse(-1) > leaderEpochs.get(record.partition())) {
       return false;
     }
     if (needsValue(record) && !parser.hasSchemaOf(record.value(), nowMs - record.timestamp())) {
@@ -638,6 +684,9 @@ final class TableCopier implements AutoCloseable {
     if (sweep != null) {
       sweep.meet(record, key, isOldDeletion, positions.length, nowMs);
       unread.meet(record.partition(), record.offset(), sweep.turn());
+    }
+    if (isNew(record)) {
+      lastRecords.put(record.partition(), TailCheck.traceOf(record));
     }
     readTo(record.partition(), record.offset() + 1);
   }
@@ -811,6 +860,10 @@ final class TableCopier implements AutoCloseable {
   }
 
   private void closeConsumer() {
+    if (tailCheck != null) {
+      tailCheck.records().close();
+      tailCheck = null;
+    }
     if (records != null) {
       records.close();
       records = null;

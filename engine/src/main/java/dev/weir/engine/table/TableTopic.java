@@ -38,6 +38,9 @@ public interface TableTopic extends AutoCloseable {
   /** As {@link dev.weir.kafka.probe.TopicEndsProbe#ask}. */
   CompletableFuture<TopicEnds> askForEnds();
 
+  /** As {@link dev.weir.kafka.probe.TopicEndsProbe#askForEpochEnd}. */
+  CompletableFuture<Long> askForEpochEnd(TopicEnds ends, int partition, int epoch);
+
   Records open(List<Node> leaders, long[] from);
 
   /** How long it is sure to keep a tombstone. */

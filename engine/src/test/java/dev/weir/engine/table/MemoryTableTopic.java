@@ -34,6 +34,7 @@ final class MemoryTableTopic implements TableTopic {
     long start;
     long end;
     int epoch;
+    final TreeMap<Integer, Long> epochStarts = new TreeMap<>();
   }
 
   private List<Log> logs = new ArrayList<>(List.of(new Log()));
@@ -90,7 +91,16 @@ final class MemoryTableTopic implements TableTopic {
   }
 
   void electLeaders() {
-    logs.forEach(log -> log.epoch++);
+    logs.forEach(log -> log.epochStarts.put(++log.epoch, log.end));
+  }
+
+  /** Takes the last records of each partition, and leaves its leader epoch as it is. */
+  void cutBack(int records) {
+    for (Log log : logs) {
+      log.end = Math.max(log.start, log.end - records);
+      log.records.tailMap(log.end).clear();
+      log.epochStarts.replaceAll((epoch, start) -> Math.min(start, log.end));
+    }
   }
 
   /** As a {@code LogEndsProbe} would. The quorum still gives the epoch of a dead leader. */
@@ -142,7 +152,13 @@ final class MemoryTableTopic implements TableTopic {
     return isDenied
         ? CompletableFuture.failedFuture(new UnknownTopicOrPartitionException())
         : CompletableFuture.completedFuture(
-            new TopicEnds("id" + id, leaders, stableEnds == null ? ends : stableEnds, ends));
+            new TopicEnds("id" + id, leaders, logs.stream().map(log -> log.epoch).toList(), stableEnds == null ? ends : stableEnds, ends));
+  }
+
+  @Override
+  public CompletableFuture<Long> askForEpochEnd(TopicEnds ends, int partition, int epoch) {
+    return CompletableFuture.completedFuture(
+        logs.get(partition).epochStarts.higherEntry(epoch).getValue());
   }
 
   @Override

@@ -92,6 +92,17 @@ class TableAtMoveTest {
   }
 
   @Test
+  void aRestoredTopicThatHasGrownBackIsTakenForAnother() {
+    saveAliceAndBob();
+    site.topic.cutBack(1);
+    site.put("a", "a", "carol");
+
+    assertThat(load()).singleElement().asString().contains("lacks 1 of the rows");
+
+    assertThat(site.ownersOf("a", "b")).containsExactly("carol", UNKNOWN);
+  }
+
+  @Test
   void aRowWhoseRecordHadExpiredIsKept() {
     saveAliceAndBob();
     site.topic.trim(site.nowMs);

@@ -231,6 +231,56 @@ class TableCopierTest {
     assertThat(site.ownersOf("a", "c", "e")).containsExactly("new", "winner", "back");
   }
 
+  @ParameterizedTest
+  @CsvSource({"running, true", "stopped, true", "stopped, false", "paused, false"})
+  void aChangeAtTheOffsetOfALostRecordIsCopied(String node, boolean isInNewEpoch) {
+    site.put("a", "a", "alice");
+    site.put("z", "z", "zoe");
+    site.settle();
+    switch (node) {
+      case "stopped" -> site.stop(10_000);
+      case "paused" -> site.nowMs += 10_000;
+      default -> {}
+    }
+    site.topic.cutBack(1);
+    if (isInNewEpoch) {
+      site.topic.electLeaders();
+    }
+    site.put("a", "a", "bob");
+    site.settle();
+
+    assertThat(site.ownersOf("a")).containsExactly("bob");
+  }
+
+  @Test
+  void aLostTailIsNoticedByItsEpochIfItsLastOffsetHasBeenCompacted() {
+    site.put("a", "a", "alice");
+    site.put("y", "y", "yan");
+    site.put("z", "z", "zoe");
+    site.settle();
+    site.stop(10_000);
+    site.topic.cutBack(2);
+    site.topic.electLeaders();
+    site.put("a", "a", "bob");
+    site.put("c", "c", "carol");
+    site.put("c", "c", "dave");
+    site.topic.compact(site.nowMs);
+    site.settle();
+
+    assertThat(site.ownersOf("a", "c")).containsExactly("bob", "dave");
+  }
+
+  @Test
+  void aCleanElectionAfterTheLastRecordHasExpiredLosesNoRow() {
+    site.put("a", "a", "alice");
+    site.topic.trim(site.settle());
+    site.stop(10_000);
+    site.topic.electLeaders();
+    site.settle();
+
+    assertThat(site.ownersOf("a")).containsExactly("alice");
+  }
+
   @Test
   void aKeyThatStaysInItsPartitionGetsItsNewColumnAndKeepsItsPlaceBehindARival() {
     site.topic.hash = MemoryTableTopic.MURMUR2;

@@ -8,11 +8,12 @@ import org.apache.kafka.common.Node;
  * Where each partition of a topic ends, as a {@link TopicEndsProbe} found.
  *
  * @param leaders who gave each end
+ * @param leaderEpochs in which they gave it
  * @param offsets for a reader of committed records
  * @param written for any reader, which is further on if a transaction is open
  */
 public record TopicEnds(
-    String topicId, List<Node> leaders, List<Long> offsets, List<Long> written) {
+    String topicId, List<Node> leaders, List<Integer> leaderEpochs, List<Long> offsets, List<Long> written) {
 
   /** Whether some partition ends before an offset that it is known to have had. */
   public boolean isBefore(List<Long> known) {

@@ -1,5 +1,7 @@
 package dev.weir.kafka.probe;
 
+import java.util.function.Consumer;
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.fetch.InputLog;
@@ -78,6 +80,30 @@ public class TopicEndsProbe implements AutoCloseable {
     var answer = new CompletableFuture<TopicEnds>();
     long untilNs = System.nanoTime() + patience.toNanos();
     client.execute(brokers -> new Look(brokers, untilNs, answer).attempt(true));
+    return answer;
+  }
+
+  /**
+   * The offset after a partition's last record of an earlier epoch, from the leader that gave some
+   * ends. Does not wait. It fails with a {@link TimeoutException} if that leader gives none.
+   */
+  public CompletableFuture<Long> askForEpochEnd(TopicEnds ends, int partition, int epoch) {
+    var answer = new CompletableFuture<Long>();
+    var question = new Question(partition, ends.leaderEpochs().get(partition), 0);
+    Consumer<Map<Integer, Long>> hear =
+        all -> {
+          long end = all.getOrDefault(partition, InputLog.FOLLOWER);
+          if (end == InputLog.FOLLOWER) {
+            answer.completeExceptionally(
+                new TimeoutException("a leader of %s does not answer".formatted(topic)));
+          } else {
+            answer.complete(end);
+          }
+        };
+    client.execute(
+        brokers ->
+            new OffsetRequests(brokers, topic)
+                .epochEnds(ends.leaders().get(partition), List.of(question), any -> epoch, hear));
     return answer;
   }
 
@@ -255,6 +281,7 @@ public class TopicEndsProbe implements AutoCloseable {
             new TopicEnds(
                 view.topicId(),
                 ends.values().stream().map(End::leader).toList(),
+                view.led().values().stream().flatMap(Set::stream).sorted(Comparator.comparingInt(Question::partition)).map(Question::leaderEpoch).toList(),
                 ends.values().stream().map(End::committed).toList(),
                 ends.values().stream().map(End::written).toList()));
       }

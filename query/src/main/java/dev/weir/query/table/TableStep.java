@@ -42,6 +42,24 @@ public record TableStep(
   /** The time of this key's deletion is the {@code foundMs} of the step's later changes. */
   private static final byte[] FOUND_AT = {0, 'w', 'e', 'i', 'r', ' ', 'f', 'o', 'u', 'n', 'd'};
 
+  /** A key that begins so is deleted only to carry the source's {@code lastRecords}. */
+  private static final byte[] LAST_RECORDS = {0, 'w', 'e', 'i', 'r', ' ', 'l', 'a', 's', 't'};
+
+  /**
+   * The last record that was copied of a partition, by which a topic that was cut back is noticed.
+   *
+   * @param leaderEpoch negative if it is not known
+   */
+  public record LastRecord(int partition, long offset, int leaderEpoch, long hash) {
+    private void write(WireWriter out) {
+      out.number(partition).number(offset).number(leaderEpoch + 1L).word(hash);
+    }
+
+    private static LastRecord read(WireReader in) {
+      return new LastRecord((int) in.number(), in.number(), (int) (in.number() - 1), in.word());
+    }
+  }
+
   /**
    * A place from which the history can be read.
    *
@@ -62,6 +80,7 @@ public record TableStep(
    * @param sweeps whether rows are yet to be deleted that the topic no longer has
    * @param isAbsent whether the topic has been deleted, and not yet made again and written to
    * @param rereads whether rows are yet to be made again of their records
+   * @param lastRecords none for a partition of which this release has copied no record
    */
   public record SourceReach(
       String topicId,
@@ -69,9 +88,9 @@ public record TableStep(
       long freshMs,
       boolean sweeps,
       boolean isAbsent,
-      boolean rereads) {
+      boolean rereads, List<LastRecord> lastRecords) {
     public static final SourceReach NOTHING =
-        new SourceReach("", List.of(), 0, false, false, false);
+        new SourceReach("", List.of(), 0, false, false, false, List.of());
 
     public long offsetsCopied() {
       return offsets.stream().mapToLong(Long::longValue).sum();
@@ -99,6 +118,10 @@ public record TableStep(
       }
       all.add(change);
     }
+    if (!source.lastRecords.isEmpty()) {
+      var key = new WireWriter().copy(LAST_RECORDS, 0, LAST_RECORDS.length);
+      all.add(new RowChange(key.list(source.lastRecords, LastRecord::write).seal(), null, 0));
+    }
     if (!source.rereads) {
       all.add(new RowChange(ROWS_ARE_READ, null, 0));
     }
@@ -115,6 +138,18 @@ public record TableStep(
 
   private static RowChange readChange(WireReader in) {
     return new RowChange(in.bytes(), in.flag() ? in.bytes() : null, in.number());
+  }
+
+  private static Optional<List<LastRecord>> lastRecordsIn(byte[] key) {
+    if (Arrays.mismatch(key, LAST_RECORDS) != LAST_RECORDS.length) {
+      return Optional.empty();
+    }
+    return WireReader.parse(
+        key,
+        in -> {
+          in.bytes(LAST_RECORDS.length);
+          return in.last(in.list(LastRecord::read));
+        });
   }
 
   public static Optional<TableStep> parse(byte[] bytes) {
@@ -134,15 +169,19 @@ public record TableStep(
     boolean isAbsent = in.flag();
     List<RowChange> changes = new ArrayList<>();
     long foundMs = 0;
+    List<LastRecord> last = List.of();
     for (RowChange change : in.list(TableStep::readChange)) {
-      if (Arrays.equals(change.recordKey(), FOUND_AT)) {
+      Optional<List<LastRecord>> carried = lastRecordsIn(change.recordKey());
+      if (carried.isPresent()) {
+        last = carried.get();
+      } else if (Arrays.equals(change.recordKey(), FOUND_AT)) {
         foundMs = change.fromMs();
       } else {
         changes.add(new RowChange(change.recordKey(), change.cells(), change.fromMs(), foundMs));
       }
     }
     boolean rereads = !changes.removeIf(each -> Arrays.equals(each.recordKey(), ROWS_ARE_READ));
-    var source = new SourceReach(topicId, offsets, freshMs, sweeps, isAbsent, rereads);
+    var source = new SourceReach(topicId, offsets, freshMs, sweeps, isAbsent, rereads, last);
     return new TableStep(after, chapter, begins, completesFromMs, settledMs, source, changes);
   }
 }
