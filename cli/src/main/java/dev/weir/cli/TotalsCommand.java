@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.common.KafkaException;
@@ -95,6 +97,13 @@ final class TotalsCommand {
         description = "A folder that `weir totals save` wrote.")
     private Path folder;
 
+    @Option(
+        names = "--registry",
+        paramLabel = "OLD=NEW",
+        description =
+            "Read all that comes after the save by another schema registry. It is needed if that one's ids differ.")
+    private Map<String, String> registries = new LinkedHashMap<>();
+
     @Override
     public Integer call() {
       try {
@@ -102,7 +111,7 @@ final class TotalsCommand {
         TotalsFolder.Contents contents = copy.read();
         boolean isNew =
             new TotalsCopier(kafkaOptions.connect(), copy)
-                .load(contents, warning -> System.err.println("weir: " + warning));
+                .load(contents, registries, warning -> System.err.println("weir: " + warning));
         System.out.printf(
             isNew
                 ? "Loaded %s. Start its nodes. The time from then until they start will be in doubt.%n"

@@ -330,11 +330,13 @@ public record JobManifest(
   /**
    * Its file, in the newest format, as the first version on another cluster. It has yet to be told
    * of its input.
+   *
+   * @param file its own, but for the addresses of registries
    */
-  public JobManifest movedAs(int number, long fromMs, long newSeed) {
+  public JobManifest movedAs(int number, String file, long fromMs, long newSeed) {
     Set<JobTrait> traits = isOfEarlierFormat() ? EarlierFormats.get().traitsAfter(this) : kept;
     return new JobManifest(
-        jobFile, fromMs, newSeed, shards, null, FORMAT, null, number, pinned, null, traits, 1, true,
+        file, fromMs, newSeed, shards, null, FORMAT, null, number, pinned, null, traits, 1, true,
         null);
   }
 

@@ -8,6 +8,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.core.loss.InputLoss;
 import dev.weir.core.loss.RecordedGaps;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.arrival.CutAfterRestore;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.failover.FencedWriter;
 import dev.weir.engine.failover.TransactionalId;
@@ -21,6 +22,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.kafka.probe.TopicEndsProbe;
 import dev.weir.query.table.FollowedTable;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -57,11 +59,19 @@ public final class JobArrival {
   private final KafkaSettings kafka;
   private final Admin admin;
   private final SavedJob saved;
+  private final Map<String, String> registries;
   private final TopicNames topics;
   private final TopicPartition ofVersions;
   private final List<String> warnings = new ArrayList<>();
 
   public JobArrival(KafkaSettings kafka, Admin admin, SavedJob saved) {
+    this(kafka, admin, saved, Map.of());
+  }
+
+  /** With the schema registries that take the place of some of the job's, by the old address. */
+  public JobArrival(
+      KafkaSettings kafka, Admin admin, SavedJob saved, Map<String, String> registries) {
+    this.registries = registries;
     this.kafka = kafka;
     this.admin = admin;
     this.saved = saved;
@@ -123,6 +133,9 @@ public final class JobArrival {
     }
     JobHistory history = movedHere(old, inputs);
     Job job = history.outline(history.latest());
+    if (!old.at(saved.untilMs()).isInput(InputTopicFacts.ids(inputs))) {
+      warnOfRegistries(job);
+    }
     TopicClashes.requireNoneIn(job);
     requireUnused(job);
     requireNoLaterCopyBegun();
@@ -187,9 +200,27 @@ public final class JobArrival {
 
   private void requireThisCopy(JobHistory existing) {
     if (existing.movedMs() != saved.untilMs()
-        || !existing.versions().get(0).id().equals(saved.versions().get(0).id())) {
+        || !existing.versions().get(0).id().equals(saved.versions().get(0).id())
+        || !(registries.isEmpty() || existing.first().jobFile().equals(fileHere()))) {
       throw occupied();
     }
+  }
+
+  private String fileHere() {
+    JobHistory old = JobHistory.of(saved.versions());
+    JobManifest last = old.at(saved.untilMs());
+    return MovedRegistries.replacedIn(last.jobFile(), old.outline(last), registries);
+  }
+
+  private void warnOfRegistries(Job job) {
+    FollowedTable.allRegistriesOf(job).stream()
+        .filter(address -> !registries.containsValue(address))
+        .map(
+            address ->
+                ("New events are read by the schema registry at %1$s. If producers here use one with"
+                        + " other ids, run 'weir remove', and load again with '--registry %1$s=NEW'.")
+                    .formatted(address))
+        .forEach(warnings::add);
   }
 
   private SetupException occupied() {
@@ -217,7 +248,8 @@ public final class JobArrival {
     var arrival = new JobManifest.Arrival(false, cut.size() == inputs.size() ? null : cut);
     versions.add(
         old.at(saved.untilMs())
-            .movedAs(versions.size() + 1, saved.untilMs(), new SecureRandom().nextLong())
+            .movedAs(
+                versions.size() + 1, fileHere(), saved.untilMs(), new SecureRandom().nextLong())
             .withInputId(InputTopicFacts.ids(inputs))
             .withInputs(InputTopicFacts.numbering(inputs))
             .withArrival(cut.isEmpty() ? null : arrival));
@@ -303,7 +335,7 @@ public final class JobArrival {
             .orElseGet(() -> JobHistory.of(saved.versions()).at(saved.untilMs()).isInput(id));
     Optional<byte[]> place =
         isSameTopic
-            ? last
+            ? last.map(cut -> placeInSame(reader, input, cut))
             : CutAtMove.ifUnused(reader, input.name(), id, saved.untilMs())
                 .or(() -> Optional.of(placeInAnother(reader, input, old)));
     if (place.isEmpty() && input.byArrival()) {
@@ -315,6 +347,29 @@ public final class JobArrival {
     // A window by stamps would have the saved events that a mirror copied late, so cuts take over.
     return place.filter(
         cut -> input.byArrival() || !CutAtMove.agreesWithStamps(reader, input.name(), cut));
+  }
+
+  /** The topic has the id of the one that the job read, as it also does after a restore. */
+  private byte[] placeInSame(TopicReader reader, InputTopicFacts input, byte[] cut) {
+    var check = new CutAfterRestore(reader, input.name(), cut, landmarksOf(input));
+    if (check.partitionsCutBack().isEmpty()) {
+      return cut;
+    }
+    String loss =
+        "Partitions %s of topic %s have lost the last saved records, as after a restore."
+            .formatted(check.partitionsCutBack(), input.name());
+    warnings.add(
+        loss
+            + " The job goes on from where they were cut back. Events from the save until then are gone.");
+    return check
+        .place(TopicEndsProbe.await(kafka, input.name()).leaderEpochs())
+        .orElseThrow(
+            () ->
+                new SetupException(
+                    loss
+                        + " Their timestamps do not show where new events begin, so nothing is loaded."
+                        + " Load a copy from before the backup. Or else, to go on without this"
+                        + " topic's records, create it again."));
   }
 
   /** The topic has records, and is not the one that the job read. */

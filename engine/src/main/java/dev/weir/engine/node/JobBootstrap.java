@@ -227,6 +227,14 @@ final class JobBootstrap {
   /** Stops a node that may not join the job in its namespace, before it has changed anything. */
   void requireJoinable() {
     existing.ifPresent(this::requireRunnable);
+    existing.ifPresent(
+        history ->
+            retrier.waitFor(
+                "Kafka and the schema registry to answer",
+                () -> {
+                  MovedRegistries.requireSameIds(kafka, history, job);
+                  return history;
+                }));
     Optional<String> owner = topics.resemblesVersionOf().filter(any -> existing.isEmpty());
     if (owner.isPresent() && exists(new TopicNames(owner.get()).job())) {
       throw new SetupException(

@@ -127,6 +127,7 @@ public final class JobChanger {
     Job job = known.job(known.latest());
     Job wanted = JobBootstrap.givenJob(jobFile, any -> Optional.of(known));
     requireChangeable(known, wanted);
+    MovedRegistries.requireSameIds(kafka, known, wanted);
     TopicNames topics = new TopicNames(job.namespace());
     try (Admin admin = ProvenAdmin.of(kafka)) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());

@@ -5,6 +5,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.InputIds;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Sources;
+import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.core.loss.RecordedGaps;
 import dev.weir.core.merge.MergeDecision;
@@ -215,6 +216,17 @@ public final class JobTopicRangeReader implements AutoCloseable {
 
   /** The losses and doubts that nodes have recorded. */
   public InputGaps findings(Job job) {
+    return recorded(job).gaps();
+  }
+
+  /** The same as if no doubt had been accepted. */
+  public InputGaps findingsBeforeAcceptance(Job job) {
+    RecordedGaps recorded = recorded(job);
+    var doubts = recorded.entries().stream().map(InputDoubt.Entry::doubt).toList();
+    return recorded.gaps().plus(new InputGaps(Set.of(), doubts));
+  }
+
+  private RecordedGaps recorded(Job job) {
     RecordedGaps recorded = new RecordedGaps();
     for (int source = 0; source < job.sources().count(); source++) {
       if (Sources.has(sources, source)) {
@@ -223,7 +235,7 @@ public final class JobTopicRangeReader implements AutoCloseable {
             record -> recorded.take(record.value()));
       }
     }
-    return recorded.gaps();
+    return recorded;
   }
 
   /** Hands over every record of a loss or of stragglers. */

@@ -1,7 +1,9 @@
 package dev.weir.engine.replay;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.Sources;
+import dev.weir.core.loss.InputGaps;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
@@ -13,6 +15,7 @@ import dev.weir.engine.job.JobManifest;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.engine.read.SourcesInput;
+import dev.weir.engine.recount.JobTopicRangeReader;
 import dev.weir.engine.recount.RecordSpool;
 import dev.weir.engine.unique.Lane;
 import dev.weir.engine.unique.UniqueDecision;
@@ -30,6 +33,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 
 /** Makes the results of queries of low priority again, and holds each to its decision. */
@@ -84,18 +88,35 @@ final class UniqueReplay {
             UniqueInput input =
                 UniqueInput.ofCommand(
                     new UniqueInput.Setup(kafka, admin, history, source, Optional.empty()))) {
-          List<Query> queries = decided.firstEntry().getValue().queriesIn(history.job(version));
+          Job job = history.job(version);
+          long lastMs = decided.lastEntry().getValue().endMs();
+          InputGaps everFound =
+              new JobTopicRangeReader(kafka, admin, Sources.ALL).findingsBeforeAcceptance(job);
+          List<Query> queries = decided.firstEntry().getValue().queriesIn(job);
           List<UniqueWindows> byQuery = UniqueWindows.of(input, version, queries);
           try {
             for (UniqueDecision decision : decided.values()) {
               for (int index = 0; index < queries.size(); index++) {
-                replay(
-                    byQuery.get(index),
-                    queries.get(index),
-                    decision.outcomes().get(index),
-                    decision.windowMs(),
-                    decided.lastEntry().getValue().endMs(),
-                    listener);
+                UniqueWindows windows = byQuery.get(index);
+                Query query = queries.get(index);
+                UniqueDecision.Outcome published = decision.outcomes().get(index);
+                long windowMs = decision.windowMs();
+                BooleanSupplier replays =
+                    () -> replay(windows, query, published, windowMs, lastMs, listener);
+                boolean isReplayed = replays.getAsBoolean();
+                // A decision does not say whether a doubt had been accepted by then.
+                if (!isReplayed
+                    && everFound.isInDoubt(
+                        input.firstWantedFor(job, query, windowMs), decision.endMs())) {
+                  input.heedAcceptances(!input.heedsAcceptances());
+                  byQuery.forEach(UniqueWindows::close);
+                  isReplayed = replays.getAsBoolean();
+                }
+                if (!isReplayed) {
+                  listener.impossible(
+                      windowMs,
+                      "its input, or that from its `within` before, is not what it was then");
+                }
               }
             }
           } finally {
@@ -108,7 +129,8 @@ final class UniqueReplay {
     }
   }
 
-  private static void replay(
+  /** False if it does not come out as it was published. */
+  private static boolean replay(
       UniqueWindows windows,
       Query query,
       UniqueDecision.Outcome published,
@@ -123,12 +145,11 @@ final class UniqueReplay {
         windows.read(windowMs, mostToMs);
         answer = windows.answer(query, windowMs, published.late(), spool);
       }
-      if (answer.outcome().equals(published)) {
+      boolean isSame = answer.outcome().equals(published);
+      if (isSame) {
         listener.replayed(windowMs, 0, asJson(answer));
-      } else {
-        listener.impossible(
-            windowMs, "its input, or that from its `within` before, is not what it was then");
       }
+      return isSame;
     }
   }
 

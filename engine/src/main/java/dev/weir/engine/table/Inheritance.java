@@ -86,7 +86,8 @@ final class Inheritance {
         its.freshMs(),
         its.sweeps(),
         its.isAbsent(),
-        /* rereads= */ true, its.lastRecords());
+        /* rereads= */ true,
+        its.lastRecords());
   }
 
   /** Whether its rows are later than the first pane's, since the other history lacks those. */

@@ -1,9 +1,9 @@
 package dev.weir.engine.table;
 
-import dev.weir.engine.WorkerThread;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -127,7 +127,9 @@ public final class TableAtMove {
   private static boolean goesOnIn(TableTopic topic, SourceReach saved) {
     try {
       TopicEnds ends = KafkaFutures.await(topic.askForEnds());
-      return ends.topicId().equals(saved.topicId()) && !ends.isBefore(saved.offsets()) && keepsTail(topic, ends, saved);
+      return ends.topicId().equals(saved.topicId())
+          && !ends.isBefore(saved.offsets())
+          && keepsTail(topic, ends, saved);
     } catch (UnknownTopicOrPartitionException absent) {
       return saved.isAbsent();
     }
@@ -300,7 +302,9 @@ public final class TableAtMove {
         endPart();
       }
       long freshMs = reach.freshMs() + aheadMs;
-      reach = new SourceReach(reach.topicId(), reach.offsets(), freshMs, false, false, false, reach.lastRecords());
+      reach =
+          new SourceReach(
+              reach.topicId(), reach.offsets(), freshMs, false, false, false, reach.lastRecords());
       settledMs = Math.max(settledMs, freshMs);
     }
     endPart();

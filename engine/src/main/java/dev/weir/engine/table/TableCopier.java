@@ -1,22 +1,22 @@
 package dev.weir.engine.table;
 
-import dev.weir.query.table.TableStep.LastRecord;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.weir.kafka.probe.TopicEnds;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.table.FollowedTable;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep.LastRecord;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -209,7 +209,14 @@ final class TableCopier implements AutoCloseable {
     boolean sweeps = sweep != null && sweep.isOfNewTopic();
     boolean rereads = sweep != null && sweep.rereads();
     boolean isStillEmpty = sweeps && !sweep.hasMetRecord();
-    return new SourceReach(topicId, copied(), freshMs, sweeps, isAbsent || isStillEmpty, rereads, List.copyOf(lastRecords.values()));
+    return new SourceReach(
+        topicId,
+        copied(),
+        freshMs,
+        sweeps,
+        isAbsent || isStillEmpty,
+        rereads,
+        List.copyOf(lastRecords.values()));
   }
 
   /** Whether it goes on from some earlier copy's rows, so that new records are changes to those. */
@@ -491,7 +498,8 @@ final class TableCopier implements AutoCloseable {
       leaders = ends.leaders();
       leaderEpochs = ends.leaderEpochs();
       closeConsumer();
-      tailCheck = lastRecords.isEmpty() ? null : new TailCheck(topic, ends, offsets, lastRecords.values());
+      tailCheck =
+          lastRecords.isEmpty() ? null : new TailCheck(topic, ends, offsets, lastRecords.values());
       if (tailCheck == null) {
         open();
       }

@@ -101,7 +101,8 @@ final class TailCheck {
     }
     var end =
         epochEnds.computeIfAbsent(
-            gone.partition(), partition -> topic.askForEpochEnd(ends, partition, gone.leaderEpoch()));
+            gone.partition(),
+            partition -> topic.askForEpochEnd(ends, partition, gone.leaderEpoch()));
     if (!end.isDone()) {
       return Verdict.PENDING;
     }

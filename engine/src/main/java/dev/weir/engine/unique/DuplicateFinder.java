@@ -194,7 +194,15 @@ final class DuplicateFinder {
             ? reader.extents(history, nextMs, toMs)
             : reader.extentsOfPublished(history, nextMs, toMs);
     reader.addOlderEnds(history, nextMs, known);
-    InputGaps gaps = input.setup.inspected().orElseGet(() -> reader.findings(job));
+    InputGaps gaps =
+        input
+            .setup
+            .inspected()
+            .orElseGet(
+                () ->
+                    input.heedsAcceptances()
+                        ? reader.findings(job)
+                        : reader.findingsBeforeAcceptance(job));
     gaps.losses().forEach(known::add);
 
     long endMs = nextMs;

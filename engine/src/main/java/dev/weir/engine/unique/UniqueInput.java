@@ -102,6 +102,7 @@ public final class UniqueInput implements AutoCloseable {
   final long sumsBytes;
 
   private final Map<Rule, DuplicateFinder> finders = new HashMap<>();
+  private boolean heedsAcceptances = true;
 
   public UniqueInput(Setup setup, int mostThreads, long heapBytes) {
     this.setup = setup;
@@ -172,6 +173,17 @@ public final class UniqueInput implements AutoCloseable {
 
   void forgetIds() {
     finders.values().forEach(DuplicateFinder::forget);
+  }
+
+  /** Whether it reads the ids of time that was in doubt and has been accepted. */
+  public boolean heedsAcceptances() {
+    return heedsAcceptances;
+  }
+
+  /** A replay needs that for results from before an acceptance. It forgets all ids. */
+  public void heedAcceptances(boolean heeds) {
+    heedsAcceptances = heeds;
+    forgetIds();
   }
 
   /** Runs one step of work, once there is CPU for it. */

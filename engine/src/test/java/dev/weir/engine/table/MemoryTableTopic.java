@@ -152,7 +152,12 @@ final class MemoryTableTopic implements TableTopic {
     return isDenied
         ? CompletableFuture.failedFuture(new UnknownTopicOrPartitionException())
         : CompletableFuture.completedFuture(
-            new TopicEnds("id" + id, leaders, logs.stream().map(log -> log.epoch).toList(), stableEnds == null ? ends : stableEnds, ends));
+            new TopicEnds(
+                "id" + id,
+                leaders,
+                logs.stream().map(log -> log.epoch).toList(),
+                stableEnds == null ? ends : stableEnds,
+                ends));
   }
 
   @Override

@@ -177,7 +177,13 @@ final class TableSimulation {
     SourceReach at = history.source();
     var reach =
         new SourceReach(
-            at.topicId(), topic.askForEnds().join().offsets(), at.freshMs(), false, false, true, List.of());
+            at.topicId(),
+            topic.askForEnds().join().offsets(),
+            at.freshMs(),
+            false,
+            false,
+            true,
+            List.of());
     append(
         new TableStep(
             history.lastOffset(),
@@ -199,7 +205,13 @@ final class TableSimulation {
               SourceReach at = its.source();
               var reach =
                   new SourceReach(
-                      at.topicId(), at.offsets(), at.freshMs(), at.sweeps(), at.isAbsent(), true, List.of());
+                      at.topicId(),
+                      at.offsets(),
+                      at.freshMs(),
+                      at.sweeps(),
+                      at.isAbsent(),
+                      true,
+                      List.of());
               return new TableStep(
                   its.after(),
                   its.chapter(),

@@ -99,14 +99,16 @@ public record TotalsCopier(KafkaSettings kafka, TotalsFolder folder) {
   /**
    * Says whether it loaded the copy, and false if an earlier load has.
    *
+   * @param registries those that take the place of the job's, by the old address
    * @param onWarning hears what the loaded job cannot know
    */
-  public boolean load(TotalsFolder.Contents contents, Consumer<String> onWarning)
+  public boolean load(
+      TotalsFolder.Contents contents, Map<String, String> registries, Consumer<String> onWarning)
       throws IOException {
     var topics = new TopicNames(contents.job().namespace());
     try (RollupFile file = folder.rollups();
         Admin admin = ProvenAdmin.of(kafka)) {
-      return new JobArrival(kafka, admin, contents.job())
+      return new JobArrival(kafka, admin, contents.job(), registries)
           .load(
               jobId -> {
                 try (var rollups = new RollupTopics(kafka, topics, jobId)) {

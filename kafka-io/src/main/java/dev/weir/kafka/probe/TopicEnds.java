@@ -13,7 +13,11 @@ import org.apache.kafka.common.Node;
  * @param written for any reader, which is further on if a transaction is open
  */
 public record TopicEnds(
-    String topicId, List<Node> leaders, List<Integer> leaderEpochs, List<Long> offsets, List<Long> written) {
+    String topicId,
+    List<Node> leaders,
+    List<Integer> leaderEpochs,
+    List<Long> offsets,
+    List<Long> written) {
 
   /** Whether some partition ends before an offset that it is known to have had. */
   public boolean isBefore(List<Long> known) {

@@ -1,7 +1,5 @@
 package dev.weir.kafka.probe;
 
-import java.util.function.Consumer;
-import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.weir.core.fetch.InputLog;
@@ -13,6 +11,7 @@ import dev.weir.kafka.log.OffsetRequests;
 import dev.weir.kafka.log.TopicLeaders;
 import dev.weir.kafka.log.TopicQuorum;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -281,7 +281,11 @@ public class TopicEndsProbe implements AutoCloseable {
             new TopicEnds(
                 view.topicId(),
                 ends.values().stream().map(End::leader).toList(),
-                view.led().values().stream().flatMap(Set::stream).sorted(Comparator.comparingInt(Question::partition)).map(Question::leaderEpoch).toList(),
+                view.led().values().stream()
+                    .flatMap(Set::stream)
+                    .sorted(Comparator.comparingInt(Question::partition))
+                    .map(Question::leaderEpoch)
+                    .toList(),
                 ends.values().stream().map(End::committed).toList(),
                 ends.values().stream().map(End::written).toList()));
       }

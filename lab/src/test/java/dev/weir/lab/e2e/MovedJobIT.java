@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.BrokerProcess;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
@@ -22,6 +23,7 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
+import dev.weir.lab.formats.LocalRegistry;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.URI;
@@ -360,6 +362,118 @@ class MovedJobIT {
       moved.awaitWindows(windows -> !windows.isEmpty());
       await().atMost(Site.PATIENCE).until(() -> moved.run("accept").contains("Accepted"));
       awaitBill(moved, firstMs, Map.of("ca", 7L, "cb", 7L, "cc", 7L, "cflying", 7L));
+    }
+  }
+
+  @Test
+  void aLoadOntoARestoredKafkaBillsAllNewEventsAndItsResultsReplayOnceAccepted() throws Exception {
+    Path copy = folder.resolve("copy");
+    Path backup = folder.resolve("backup");
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
+        Site site = new Site(folder, "20s", WITH_IDS, kafka.settings())) {
+      BrokerProcess broker = kafka.brokers().get(0);
+      site.createInput(1, "CreateTime");
+      sendStamped(site, "early", -600_000);
+      broker.kill();
+      copyTree(broker.dataDir(), backup);
+      broker.start();
+      kafka.awaitReady();
+      ChildProcess oldNode = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      long firstMs =
+          JobHistory.read(site.kafka(), site.topics()).orElseThrow().first().firstWindowMs();
+      sendStamped(site, "a", 0);
+      sendStamped(site, "b", 0);
+      awaitBill(site, firstMs, Map.of("ca", 7L, "cb", 7L));
+      site.run("totals save", "--to", copy);
+      oldNode.kill();
+
+      broker.kill();
+      Files.move(broker.dataDir(), folder.resolve("lost"));
+      Files.move(backup, broker.dataDir());
+      broker.start();
+      kafka.awaitReady();
+      for (String id : List.of("c", "d", "e")) {
+        sendStamped(site, id, 0);
+      }
+      assertThat(site.run("totals load", "--from", copy)).contains("as after a restore");
+      site.startNode();
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
+      sendStamped(site, "c", 0); // Its first copy is in doubt, so it is not known for one.
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  site.results(site.topics().results()).stream()
+                      .anyMatch(its -> its.windowStart() >= toMs && its.text().contains("once")));
+      await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
+
+      awaitBill(site, firstMs, Map.of("ca", 7L, "cb", 7L, "cc", 14L, "cd", 7L, "ce", 7L));
+      assertThat(site.run("replay", "--into", site.input() + "_again", "--to", toMs))
+          .doesNotContain("cannot");
+    }
+  }
+
+  private static void copyTree(Path from, Path to) throws Exception {
+    try (var paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+
+  @Test
+  void aRegistryWithOtherIdsIsRefusedUnlessTheLoadNamesIt() throws Exception {
+    Path copy = folder.resolve("copy");
+    String schema =
+        """
+        {"type": "record", "name": "E", "fields": [{"name": "c", "type": "string"},
+          {"name": "%s", "type": "long"}, {"name": "%s", "type": "long"}]}
+        """;
+    String job =
+        """
+        topic: impressions
+        max_silence: off
+        format: avro
+        registry: %s
+        fields: {c: {type: text}, cost: {type: integer, min: 0, max: 1000}}
+        queries:
+          q:
+            deadline: 2s
+            sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
+        """;
+    try (var old = new LocalRegistry();
+        var next = new LocalRegistry();
+        Site site = new Site(folder, "20s", job.formatted(old.address()));
+        var producer = site.kafka().patient().producer(Map.of())) {
+      old.register(1, "AVRO", schema.formatted("bid", "cost"));
+      old.register(2, "AVRO", schema.formatted("cost", "bid"));
+      next.register(1, "AVRO", schema.formatted("cost", "bid"));
+      byte[] event = {2, 'a', 2 * 7, 2 * 50};
+      site.createInput(1, "LogAppendTime");
+      ChildProcess oldNode = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      long firstMs =
+          JobHistory.read(site.kafka(), site.topics()).orElseThrow().first().firstWindowMs();
+      producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(2, event))).get();
+      awaitBill(site, firstMs, Map.of("a", 7L));
+      site.run("totals save", "--to", copy);
+      oldNode.stop(Site.PATIENCE);
+      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      site.write("job.yaml", site.jobText().replace(old.address(), next.address()));
+      producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(1, event))).get();
+
+      site.run("totals load", "--from", copy);
+      String remedy = old.address() + "=" + next.address();
+      assertThat(refusal(site.startNode())).contains("--registry " + remedy);
+
+      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      site.run("totals load", "--from", copy, "--registry", remedy);
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
+      awaitBill(site, firstMs, Map.of("a", 14L));
     }
   }
 

@@ -86,7 +86,7 @@ class StoredFormatsTest {
   void aJobThatIsLoadedElsewhereGoesOnAsIfItWereUpgraded(int format) {
     JobManifest old = stored(file("min: 0", "SUM(v)"), format);
 
-    JobManifest moved = old.movedAs(2, 10_000, 8);
+    JobManifest moved = old.movedAs(2, old.jobFile(), 10_000, 8);
 
     assertThat(moved.format()).isEqualTo(JobManifest.FORMAT);
     assertThat(moved.job()).isEqualTo(upgraded(old).job());

@@ -4,6 +4,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.query.binary.SchemaRegistry.Registered;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,19 @@ public final class SavedSchema {
         .map(
             schema ->
                 new SavedSchema(encoding.registry().orElseThrow(), encoding.subject(), id, schema));
+  }
+
+  public boolean isFrom(String registry) {
+    return address.equals(registry);
+  }
+
+  /** Asks another registry whether this id stands for the same schema there. */
+  public boolean hasSameIdAt(String registry) throws IOException {
+    return SubjectCaches.at(registry)
+        .registry
+        .schema(subject, id)
+        .filter(found -> Registered.areAlike(List.of(schema, found)))
+        .isPresent();
   }
 
   /** Its {@code ruleSet} and the tags in its {@code metadata}, as a JSON object; or else empty. */

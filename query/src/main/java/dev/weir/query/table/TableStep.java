@@ -88,7 +88,8 @@ public record TableStep(
       long freshMs,
       boolean sweeps,
       boolean isAbsent,
-      boolean rereads, List<LastRecord> lastRecords) {
+      boolean rereads,
+      List<LastRecord> lastRecords) {
     public static final SourceReach NOTHING =
         new SourceReach("", List.of(), 0, false, false, false, List.of());
 
