@@ -10,8 +10,10 @@ Found by an independent test.
 
 The epoch alone would not do: a broker that is restored from a cold backup uses the same number again. The new part of a step is the deletion of a key that no row has, so earlier releases still read it.
 
+A reading of the code found the same mistake in `TableKeeper`, which follows the table's history. A node that was away while that topic was cut back and grew again kept the lost steps, and missed those in their place. It now reads its last step again after a new leader epoch or a silence of 3 s.
+
 **Cost.** A hash of each record, about 12 bytes for each partition in each step, and a fetch of one more batch from each partition at each check.
 
-**What is left.** A loss goes unnoticed if an epoch's number is used again and the record at the last copied offset has been compacted too. So does one in a partition of which this release has copied no record. Weir's own topics are followed with epochs already (`TopicFollower`, `LastEpochs`).
+**What is left.** A loss goes unnoticed if an epoch's number is used again and the record at the last copied offset has been compacted too. So does one in a partition of which this release has copied no record.
 
-**Tests.** `TableCopierTest.aChangeAtTheOffsetOfALostRecordIsCopied`, `aLostTailIsNoticedByItsEpoch…` and `TableAtMoveTest.aRestoredTopicThatHasGrownBack…`.
+**Tests.** `TableCopierTest.aChangeAtTheOffsetOfALostRecordIsCopied`, `aLostTailIsNoticedByItsEpoch…`, `TableKeeperIT.aKeeperThatWasAway…` and `TableAtMoveTest.aRestoredTopicThatHasGrownBack…`.

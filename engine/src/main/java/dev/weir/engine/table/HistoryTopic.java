@@ -10,6 +10,7 @@ import dev.weir.query.table.TableStep.Chapter;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -99,6 +100,19 @@ public final class HistoryTopic implements AutoCloseable {
     AtomicReference<Chapter> named = new AtomicReference<>();
     read(offset, offset + 1, (record, step) -> named.set(step.chapter()), () -> false);
     return Optional.ofNullable(named.get());
+  }
+
+  /** False if another record has taken its offset, as after a power cut or a restore. */
+  boolean stillHas(TableStep.LastRecord last) {
+    var isKept = new AtomicBoolean(last.offset() < start());
+    if (!isKept.get()) {
+      read(
+          last.offset(),
+          last.offset() + 1,
+          (record, step) -> isKept.set(TailCheck.traceOf(record).equals(last)),
+          () -> false);
+    }
+    return isKept.get();
   }
 
   public void read(

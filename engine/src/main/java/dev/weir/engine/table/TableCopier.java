@@ -54,9 +54,6 @@ final class TableCopier implements AutoCloseable {
   /** A topic that goes within this time of being read to its end is taken to have been whole. */
   private static final long WATCHED_WITHIN_MS = 15_000;
 
-  /** No broker is stopped, restored and started again between two looks that are so close. */
-  private static final long UNBROKEN_WITHIN_MS = 3000;
-
   /** So many records in a row are not all those of one broker whose clock is ahead. */
   private static final int ORDERLY_RECORDS = 64;
 
@@ -492,7 +489,7 @@ final class TableCopier implements AutoCloseable {
     boolean isUnbroken =
         leaders.equals(ends.leaders())
             && leaderEpochs.equals(ends.leaderEpochs())
-            && (nowMs - heardMs <= UNBROKEN_WITHIN_MS || lastRecords.isEmpty());
+            && (nowMs - heardMs <= TailCheck.UNBROKEN_WITHIN_MS || lastRecords.isEmpty());
     heardMs = nowMs;
     if ((records == null && tailCheck == null) || !isUnbroken) {
       leaders = ends.leaders();

@@ -71,6 +71,17 @@ final class TableKeeper implements WorkerThread.Task {
   private String badRow = "";
   private long badRowMs;
   private boolean isOfAnotherTopic;
+
+  /** The history's record that it last read, or null. */
+  private TableStep.LastRecord lastRead;
+
+  // When it last asked for the history's end, and the leader epoch that it is reading.
+  private long followedMs;
+  private int leaderEpoch;
+
+  /** Whether other steps may have taken the offsets of the last ones that it read. */
+  private boolean mayBeCutBack;
+
   private volatile SetupException tooLarge;
 
   TableKeeper(Host host, FollowedTable table, Supplier<SettlingSchedule> schedule) {
@@ -160,14 +171,25 @@ final class TableKeeper implements WorkerThread.Task {
       topic = new HistoryTopic(host.kafka, table, PATIENCE);
     }
     long end = topic.end();
+    long nowMs = host.nowMs.getAsLong();
+    mayBeCutBack |= nowMs - followedMs > TailCheck.UNBROKEN_WITHIN_MS;
+    if (mayBeCutBack && lastRead != null && end >= next) {
+      isOfAnotherTopic |= !topic.stillHas(lastRead);
+    }
+    mayBeCutBack = false;
+    followedMs = nowMs;
     if (next == TableStep.NO_OFFSET || end < next || isOfAnotherTopic) {
       stopWriting();
       next = topic.latestChapter().offset();
       history = new TableHistory(table, next, false);
       onNewHistory.accept(history);
       isOfAnotherTopic = false;
+      lastRead = null;
     }
-    topic.read(next, end, this::take, () -> isOfAnotherTopic || tooLarge != null);
+    topic.read(next, end, this::take, () -> isOfAnotherTopic || mayBeCutBack || tooLarge != null);
+    if (mayBeCutBack) {
+      return follow();
+    }
     next = Math.max(next, end);
     if (host.nowMs.getAsLong() - history.wholeSinceMs() > PREVIOUS_CHAPTER_MS) {
       history.forgetPreviousChapter();
@@ -181,6 +203,15 @@ final class TableKeeper implements WorkerThread.Task {
   }
 
   private void take(ConsumerRecord<byte[], byte[]> record, TableStep step) {
+    TableStep.LastRecord trace = TailCheck.traceOf(record);
+    if (!mayBeCutBack && trace.leaderEpoch() != leaderEpoch) {
+      leaderEpoch = trace.leaderEpoch();
+      mayBeCutBack = lastRead != null;
+    }
+    if (mayBeCutBack) {
+      return;
+    }
+    lastRead = trace;
     long last = history.lastOffset();
     // Only if the topic was replaced or has expired can a step follow one that this node missed.
     isOfAnotherTopic = last != TableStep.NO_OFFSET && step.after() > last;

@@ -24,6 +24,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 final class TailCheck {
 
+  /** No broker is stopped, restored and started again between two looks that are so close. */
+  static final long UNBROKEN_WITHIN_MS = 3000;
+
   enum Verdict {
     PENDING,
     KEPT,

@@ -19,8 +19,10 @@ import dev.weir.query.JobFile;
 import dev.weir.query.table.FollowedCellFormula;
 import dev.weir.query.table.FollowedRowProbe;
 import dev.weir.query.table.FollowedTable;
+import dev.weir.query.table.RowChange;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableRows;
+import dev.weir.query.table.TableStep;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -332,6 +334,49 @@ class TableKeeperIT {
 
     assertThat(ownersAt(rows, "moving", 0, 20, LATER)).containsExactly("first", UNKNOWN, "third");
     assertThat(ownersAt(rows, "staying", 0, 20)).containsExactly("first", UNKNOWN);
+  }
+
+  /** A topic that is made again with one other step stands for one that lost its tail. */
+  @Test
+  void aKeeperThatWasAwayNoticesThatAnotherStepHasTakenTheOffsetOfItsLast() {
+    TableKeeper keeper = start();
+    settle();
+    keeper.finish();
+    long lastOffset = keeper.history().lastOffset();
+    String topic = HistoryTopic.nameOf(table);
+    List<TableStep> steps = new ArrayList<>();
+    try (var history = new HistoryTopic(kafka, table, Duration.ofSeconds(30))) {
+      history.read(0, lastOffset + 1, (record, step) -> steps.add(step), () -> false);
+    }
+    TableStep lost = steps.remove(steps.size() - 1);
+    List<RowChange> changes = new ArrayList<>(lost.changes());
+    changes.add(new RowChange("moving".getBytes(UTF_8), null, lost.settledMs()));
+    steps.add(
+        new TableStep(
+            lost.after(),
+            lost.chapter(),
+            lost.begins(),
+            lost.completesFromMs(),
+            lost.settledMs(),
+            lost.source(),
+            changes));
+    KafkaFutures.await(admin.deleteTopics(List.of(topic)).all());
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(
+            () ->
+                KafkaFutures.await(
+                    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all()));
+    try (var fresh = kafka.patient().producer(Map.of())) {
+      steps.forEach(
+          step -> KafkaFutures.await(fresh.send(new ProducerRecord<>(topic, step.toBytes()))));
+    }
+    aheadMs += 10_000;
+
+    long paneMs = settle();
+
+    assertThat(ownerOf(keeper.history().rowsAt(paneMs).orElseThrow(), "moving", paneMs)).isNull();
   }
 
   @Test

@@ -396,7 +396,8 @@ class MovedJobIT {
       for (String id : List.of("c", "d", "e")) {
         sendStamped(site, id, 0);
       }
-      assertThat(site.run("totals load", "--from", copy)).contains("as after a restore");
+      assertThat(Site.succeed(site.start("totals load", "--from", copy)))
+          .contains("as after a restore");
       site.startNode();
       site.awaitBacklogAndWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
       sendStamped(site, "c", 0); // Its first copy is in doubt, so it is not known for one.
@@ -450,30 +451,30 @@ class MovedJobIT {
       old.register(1, "AVRO", schema.formatted("bid", "cost"));
       old.register(2, "AVRO", schema.formatted("cost", "bid"));
       next.register(1, "AVRO", schema.formatted("cost", "bid"));
-      byte[] event = {2, 'a', 2 * 7, 2 * 50};
+      byte[] event = {4, 'c', 'a', 2 * 7, 2 * 50};
       site.createInput(1, "LogAppendTime");
       ChildProcess oldNode = site.startNode();
       site.awaitWindows(windows -> !windows.isEmpty());
       long firstMs =
           JobHistory.read(site.kafka(), site.topics()).orElseThrow().first().firstWindowMs();
       producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(2, event))).get();
-      awaitBill(site, firstMs, Map.of("a", 7L));
+      awaitBill(site, firstMs, Map.of("ca", 7L));
       site.run("totals save", "--to", copy);
       oldNode.stop(Site.PATIENCE);
       await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
       site.write("job.yaml", site.jobText().replace(old.address(), next.address()));
       producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(1, event))).get();
 
-      site.run("totals load", "--from", copy);
+      Site.succeed(site.start("totals load", "--from", copy));
       String remedy = old.address() + "=" + next.address();
       assertThat(refusal(site.startNode())).contains("--registry " + remedy);
 
       await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
-      site.run("totals load", "--from", copy, "--registry", remedy);
+      Site.succeed(site.start("totals load", "--from", copy, "--registry", remedy));
       site.startNode();
       site.awaitWindows(windows -> !windows.isEmpty());
       await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
-      awaitBill(site, firstMs, Map.of("a", 14L));
+      awaitBill(site, firstMs, Map.of("ca", 14L));
     }
   }
 
