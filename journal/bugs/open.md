@@ -9,9 +9,9 @@
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
-| START-9 | With a million groups, a job that starts under load skips most of its first window | `StartUnderLoadTest` |
+| START-9 | With a million groups, [a job that starts under load](../decisions/starting-under-load.md) skips most of its first window | `StartUnderLoadTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
-| HELP-1 | [A rescue misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s or more to save | `PeakFaultsTest` |
+| HELP-1 | [A loan misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s to save, and a rescue if they take 0.8 s | `PeakFaultsTest` |
 | J-39 | A result that turns late while it is written [is written twice](time/written-twice.md) | `OverloadedMergerTest` |
 | KNOWN-11 | Delay and loss on a link near a close leave input unread | `DisturbanceStudiesIT` |
 | J-38 | A source's queries [all wait](tables/sources-wait-for-table.md#an-attempt-at-what-is-left-which-failed) for a table that cannot be read | `TableReadyGateTest` |
@@ -34,6 +34,7 @@
 | TABLES-28 | An outage's changes to a table are dated only if they are in order or fit the heap | `TableCopierTest` |
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
+| TABLE-REUSED-ID | [A table's record is misread](formats/tables-and-reused-ids.md) by an id that a silent registry has reused | `TableKeeperIT` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
@@ -53,7 +54,7 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
 | K-28 | Every start parses every version |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
-| K-36 | With stock timeouts, [Kafka's own stalls](../runs/a-dead-broker.md) at a broker's death and at its return make up to three windows late |
+| K-36 | A stock controller's death [makes two windows late](../runs/a-dead-broker.md), which is Kafka's own time. A broker's return at a close can spoil another |
 | K-44 | `regions=all` is stale with very many groups |
 | K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md), if it saw no record that Kafka still has. The log then looks as it would after a restore |
 | K-21 | All roles share one principal |
