@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread that works for minutes and notes no progress is taken for stuck, and ends its node. */
 class SlowEventTest {
@@ -97,11 +98,26 @@ class SlowEventTest {
         .isTrue();
   }
 
-  /** The CPU to decode an event, in units of what RE2/J takes for one of the patterns. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-22, a match with a counted gap is extracted at RE2/J's pace",
+      withExceptions = AssertionError.class)
+  void soDoThoseWhoseMatchIsExtracted() {
+    Job job = withFifteen("REGEXP_EXTRACT(agent, '" + COUNTED_GAP + "%d/([0-9]+)', 1) = '9'");
+    String matches = IntStream.range(0, 15).mapToObj(n -> n + "/1").collect(joining(" "));
+    String lastLine = "\\n" + "a".repeat(21) + "b" + matches;
+
+    assertThat(re2Readings(job, COUNTED_GAP, TWO_LETTERS, lastLine)).isLessThan(5);
+  }
+
   private static double re2ReadingsForFifteen(String start, String text) {
-    Job job = withManyPatterns(start);
+    return re2Readings(withManyPatterns(start), start, text, "");
+  }
+
+  /** The CPU to decode an event, in units of what RE2/J takes for one of the patterns. */
+  private static double re2Readings(Job job, String start, String text, String ending) {
     Decoder decoder = Decoders.of(job);
-    byte[] value = event(text);
+    byte[] value = event(text + ending);
     byte[] padded = Arrays.copyOf(value, value.length + Decoder.PADDING);
     var cpu = ManagementFactory.getThreadMXBean();
 
@@ -113,9 +129,13 @@ class SlowEventTest {
   }
 
   static Job withManyPatterns(String start) {
+    return withFifteen("REGEXP(agent, '" + start + "%d/[0-9]+')");
+  }
+
+  private static Job withFifteen(String condition) {
     String anyMatches =
         IntStream.range(0, 15)
-            .mapToObj(n -> "REGEXP(agent, '%s%d/[0-9]+')".formatted(start, n))
+            .mapToObj(n -> condition.replace("%d", Integer.toString(n)))
             .collect(joining(" OR "));
     return JobFile.parse(JOB.formatted(anyMatches));
   }

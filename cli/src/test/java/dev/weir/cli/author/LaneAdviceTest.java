@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LaneAdviceTest {
   private static final Job JOB =
@@ -56,6 +57,15 @@ class LaneAdviceTest {
         .singleElement()
         .asString()
         .contains("billing is unlikely to keep up", "8,000,000 records a second");
+  }
+
+  /** It goes by the limits that were measured for a lane, and times nothing itself. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: K-25, the large load is beyond the one node that runs a lane",
+      withExceptions = AssertionError.class)
+  void theLargeLoadIsWithinALanesLimits() {
+    assertThat(LaneAdvice.of(JOB, JOB.deferredQueries(), 8_000_000, query -> 1_400_000)).isEmpty();
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobHistoryTest {
 
@@ -145,6 +146,28 @@ class JobHistoryTest {
 
     assertThat(watched.inputTopics()).isEqualTo(SECOND.job().topics());
     assertThat(parsed).containsExactly(SECOND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: K-28, every start parses every version",
+      withExceptions = AssertionError.class)
+  void soIsItsLatestJob() {
+    for (int target = 2; target <= 6; target++) {
+      String file = FILE.replace("target: 1%", "target: " + target + "%");
+      append(history.latest().next(file, target * 60_000L, JobManifest.FORMAT, false));
+    }
+    List<Integer> parsed = new ArrayList<>();
+    JobHistory watched =
+        history.parsedBy(
+            version -> {
+              parsed.add(version.jobVersion());
+              return version.job();
+            });
+
+    watched.job(watched.latest());
+
+    assertThat(parsed).containsOnly(6);
   }
 
   @Test

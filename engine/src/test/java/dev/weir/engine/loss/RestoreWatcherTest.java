@@ -27,6 +27,7 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A node comes back to a restored log, whose input ends have grown back and been compacted. The
@@ -99,6 +100,19 @@ class RestoreWatcherTest {
   void norIsAnAbsenceThatOutlastsTheStatus() {
     restoreTo(3000);
     status.removeIf(record -> record.timestamp() < 60_000);
+
+    assertThat(stopsTheNode()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: K-48, a node exits if Kafka has no record left that it saw",
+      withExceptions = AssertionError.class)
+  void norIsOneThatOutlastsTheDecisionsToo() {
+    restoreTo(3000);
+    status.removeIf(record -> record.timestamp() < 60_000);
+    decisions.clear();
+    decisions.add(stored(2, 60_000, 1));
 
     assertThat(stopsTheNode()).isFalse();
   }

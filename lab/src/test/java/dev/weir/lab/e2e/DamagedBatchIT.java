@@ -44,6 +44,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches of the job topic and of the results are damaged on some of three replicas, or on all. */
 class DamagedBatchIT {
@@ -146,6 +147,26 @@ class DamagedBatchIT {
       producer.send(JOB.toRecord(JOB.job())).get();
 
       damage(kafka, TOPICS.job(), "job_file", 0);
+
+      assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue (a limit): J-45, no node starts if both copies of a version are damaged",
+      withExceptions = AssertionError.class)
+  void aJobIsReadThoughItsSpareIsDamagedToo() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder).start();
+        Admin admin = kafka.settings().admin();
+        var producer = kafka.settings().producer(Map.of())) {
+      admin.createTopics(List.of(new NewTopic(TOPICS.job(), 1, (short) 1))).all().get();
+      producer.send(JOB.toRecord(JOB.job())).get();
+      var spares = SpareManifests.lacking(kafka.settings(), TOPICS, JobHistory.of(JOB, JOB.job()));
+      producer.send(spares.get(0)).get();
+
+      damageBatches(logOf(kafka, 0, TOPICS.job()), any -> true);
 
       assertThatCode(() -> JobManifest.read(kafka.settings(), TOPICS).orElseThrow())
           .doesNotThrowAnyException();

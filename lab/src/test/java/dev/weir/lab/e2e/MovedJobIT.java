@@ -55,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job is saved on one cluster and goes on at another, judged by what the producers sent. */
 class MovedJobIT {
@@ -292,6 +293,48 @@ class MovedJobIT {
 
       awaitBill(moved, firstMs, Map.of("conce", 7L, "cafter", 7L));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: MOVE-EMPTY, saved events count twice if a mirror begins after the load",
+      withExceptions = AssertionError.class)
+  void soIsOneThatAMirrorCopiesOnlyAfterTheLoad() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (LocalKafka other = LocalKafka.in(folder.resolve("kafka")).heap("512m").start();
+        Site old = new Site(folder, "20s", WITH_IDS);
+        Site moved = old.on(other.settings(), Files.createDirectory(folder.resolve("new")))) {
+      old.createInput(1, "CreateTime");
+      ChildProcess oldNode = old.startNode();
+      old.awaitWindows(windows -> !windows.isEmpty());
+      long firstMs =
+          JobHistory.read(old.kafka(), old.topics()).orElseThrow().first().firstWindowMs();
+      sendStamped(old, "once", 0);
+      awaitBill(old, firstMs, Map.of("conce", 7L));
+      old.run("totals save", "--to", copy);
+      oldNode.kill();
+      moved.createInput(1, "CreateTime");
+      Site.succeed(moved.start("totals load", "--from", copy));
+      mirror(old, moved, 1, 0, 1);
+      moved.startNode();
+      moved.awaitWindows(windows -> !windows.isEmpty());
+      await().atMost(Site.PATIENCE).until(() -> moved.run("accept").contains("Accepted"));
+
+      assertThat(awaitAnyBill(moved, firstMs)).isEqualTo(Map.of("conce", 7L));
+    }
+  }
+
+  private static Map<String, Long> awaitAnyBill(Site site, long fromMs) {
+    return await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptionsInstanceOf(AssertionError.class)
+        .until(
+            () -> {
+              long endMs = (System.currentTimeMillis() / Site.WINDOW_MS + 1) * Site.WINDOW_MS;
+              site.awaitBacklogAndWindowsPast(endMs);
+              return bill(site, fromMs, endMs);
+            },
+            bill -> !bill.isEmpty());
   }
 
   /** It copies some offsets of one partition, and deals them to its own in turn. */
