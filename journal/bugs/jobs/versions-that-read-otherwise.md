@@ -74,6 +74,6 @@ The tests are in `ReadingChangeTest`, whose two rows for an added and a removed 
 |---|---|---|
 | After `max` was raised or `values` grew, 100 late events that only the new version allows degraded the total, but the bill exited 0 with half | The search used the bill's own version, found them invalid, and counted only valid events | It counts an invalid event as late if its time is in the bill and it may pass the WHERE (`ExactTally.countLate`). That needs no comparison of versions |
 | The same after a field got another `path` or `unit` | The bill's own version cannot find such an event's time, or drops it by its WHERE | A moved field is a form to search in (`ReadingChange.movesAField`) |
-| After the time field got another `path` or `unit`, late events in the new form left the old total exactly half | Its counter looks only for the old time | The counter of the same query in the later version is a witness too, and the two counts are added. Without one, the total has no upper bound until `weir accept --late-input` |
+| After the time field got another `path` or `unit`, late events in the new form left the old total exactly half | Its counter looks only for the old time | The counter of the same query in the later version is a witness too, and the two counts are added. A bill loads that counter too: the first try forgot, and it still exited 0. Without one, the total has no upper bound until `weir accept --late-input` |
 
 An event that two searches or counters find counts twice, which can only refuse a bill or widen a total. The tests are `LateEventAccountTest.thoseWhoseTime…`, `LateEventsAfterChangesIT.orIfOnlyALaterVersionAllowsItsValue` and `orIfItsTimeIsWhereALaterVersionLooksForIt`.

@@ -76,12 +76,13 @@ public final class StoredVersions {
     }
   }
 
-  /** The {@link LateCounter}s that serve a query, under any version of the job. */
+  /** The {@link LateCounter}s that serve a query, or a later one of its name, in any version. */
   public List<Query> lateCountersOf(Query query) {
     synchronized (store) {
+      int first = catalog.lineage(query).versions().get(0).jobVersion();
       List<LateCounter.Served> served =
-          catalog.lineage(query).versions().stream()
-              .map(each -> new LateCounter.Served(query.name(), each.jobVersion()))
+          IntStream.rangeClosed(first, catalog.versions())
+              .mapToObj(version -> new LateCounter.Served(query.name(), version))
               .toList();
       return IntStream.rangeClosed(1, catalog.versions())
           .mapToObj(catalog::job)

@@ -142,11 +142,13 @@ class LateEventsAfterChangesIT {
     Site.succeed(site.start("apply", "--force", "--job", site.write("moved.yaml", moved)));
     site.awaitWindowsPast(
         JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+    send("{\"sold\":%d}".formatted(windowMs));
+    site.awaitWindowsPast(System.currentTimeMillis() + 2 * Site.WINDOW_MS);
     node.stop(Site.PATIENCE);
 
     send("{\"sold\":%d}".formatted(windowMs));
 
-    assertThat(bill()).contains("There is no bill", " 1 events are left out");
+    assertThat(bill()).contains("There is no bill", " 2 events are left out");
   }
 
   @Test
