@@ -11,8 +11,8 @@ One had the gateway, and the other was killed after two minutes. The first was l
 
 | What | Measured |
 |---|---|
-| Windows | 8,762, each once, and no wrong row. Seven live ones from before the judge began were only counted |
-| The live window | On time, within 0.9 s, except the first after the kill's restart and those that ended in the freeze |
+| Windows | 8,762, each once, and no wrong row. About a dozen live ones, from before the judge began, were only counted |
+| The live window | On time, within 0.9 s, except those that ended while no node was running. After the freeze the next was on time. The first ones were not timed |
 | The backlog's pace | 25 to 29 windows a second near window 2,500, and 19 to 22 near 5,300, when the cores were least crowded. It followed the free CPU, down to 5, so a small growth would not have shown |
 | A total over 8,460 of them | Exact and right, for all groups and for one. The latter took 53 ms |
 | Heap of the node with the gateway | 50 MB after 400 windows, 101 after 1,600, 76 after 5,000 (restarted) and 126 at the end |
@@ -41,3 +41,27 @@ No exact value was wrong and no window came twice, before or after.
 
 **What is left.** One partial was still refused, just after the reader woke, and its window was flagged. The likely cause is that a partial cannot end in the middle of a skipped range (`OpenPartials.cutsNoSampleShort`).
 The gateway's heap stayed near 30 MB, but its resident memory grew to 1.2 GB. That is probably its mapped files, and was not traced.
+
+## Nodes that come and go held
+
+Windows were 1 s long, which is the shortest that a query may have. Of 1,000 events/s among 700 groups, 300 groups were replaced each second. Two nodes of 700 MB stayed, and one had the gateway.
+A third joined 23 times for 17 s, and was killed or, each third time, stopped. The broker was away for 30 s in the sixth round.
+
+All 605 windows came once, and no row was wrong. The broker's absence, with one replica, put its time in doubt and flagged those windows. Within 45 s of its return no window was owed.
+
+| After round | Heaps, MB | Descriptors | Threads |
+|--:|---|---|---|
+| 4 | 45 and 70 | 183 and 186 | 99 and 90 |
+| 8 | 78 and 56 | 212 and 207 | 109 and 94 |
+| 12 | 72 and 61 | 195 and 186 | 95 and 86 |
+| 16 | 74 and 66 | 195 and 186 | 94 and 86 |
+| 20 | 51 and 69 | 194 and 186 | 93 and 86 |
+
+Few classes grew through rounds 12, 16 and 20, and none by over 2,000 objects. The gateway's are the day's windows. `LargeEventHistory` and `RecentWindowCloses` have limits that the run did not reach.
+`SampledRange` looked like a leak in readers, but a heap dump put it in `SamplingWarmUp`, which lets go after 20,000 events. By a reading of `ReaderRoster`, it forgets a node's claims a minute after its last report, so it holds at most live nodes times partitions.
+
+This was ten minutes, and not hours. A leak of a few objects for each join would not have shown.
+
+## Not tried
+
+A backlog that must skip and is then recounted, one with large windows, and a gateway with no disk on long ranges ([K-27](../bugs/gateway/heap-after-inexact-windows.md)).
