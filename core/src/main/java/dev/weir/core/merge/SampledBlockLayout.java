@@ -163,7 +163,8 @@ final class SampledBlockLayout {
     if (blocks > 0) {
       byReader.computeIfAbsent(partial.header().source(), any -> new ArrayList<>()).add(ofReader);
     }
-    Part[] parts = partitionParts[place] = new Part[partitions];
+    Part[] parts = new Part[partitions];
+    partitionParts[place] = parts;
     for (SampledRange range : partial.ranges()) {
       int partition = range.partition();
       if (parts[partition] == null) {

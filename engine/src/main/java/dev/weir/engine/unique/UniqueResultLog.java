@@ -219,7 +219,7 @@ final class UniqueResultLog implements AutoCloseable {
       if (own.isCommitted) {
         return Ending.COMMITTED;
       }
-      turn.getAsLong();
+      var unused = turn.getAsLong(); // Others may join it while it waits.
       return writeAll(withCompany(own), turn);
     }
   }
