@@ -35,9 +35,13 @@ public record HeapBudget(
   private static final long LEAST_BESIDE_COMPOSERS_BYTES = 512 << 20;
 
   /**
-   * Partials get none of so much free heap. An eighth of a small heap does not hold the node's own
-   * objects, the fetches in hand and the slabs that are partly filled.
+   * Merging leaves so much, or two thirds of a smaller heap. An eighth of a small heap does not
+   * hold the node's own objects, the fetches and results in hand, and the slabs that are partly
+   * filled.
    */
+  private static final long BESIDE_MERGING_BYTES = 144 << 20;
+
+  /** Partials, which can spill instead, get none of so much free heap. */
   private static final long KEPT_FREE_BYTES = 256 << 20;
 
   private static final Set<HeapShare> OF_GATEWAY =
@@ -124,14 +128,19 @@ public record HeapBudget(
    * @param peakOverRoom as {@link dev.weir.core.merge.WindowRoom#peakOverRoom}
    */
   public Merging merging(Job job, double peakOverRoom) {
-    long halfBytes = bytes(HeapShare.MERGERS, job) / 2;
-    long freeBytes = Math.max(0, usableBytes() - totalBytes(job));
+    boolean recounts = job.recounts() != Job.Recounts.OFF;
+    long askedBytes =
+        bytes(HeapShare.MERGERS, job) + (recounts ? bytes(HeapShare.RECOUNT, job) : 0);
+    long mostBytes = Math.max(heapBytes / 3, heapBytes - BESIDE_MERGING_BYTES);
+    double given = Math.min(1, (double) mostBytes / (double) askedBytes);
+    long halfBytes = (long) (given * (double) bytes(HeapShare.MERGERS, job)) / 2;
+    long freeBytes = Math.max(0, Math.min(usableBytes() - totalBytes(job), mostBytes - askedBytes));
     long sumsBytes = roomWithin(halfBytes, freeBytes + halfBytes / 2, peakOverRoom);
     freeBytes += halfBytes - (long) (peakOverRoom * (double) sumsBytes);
 
-    long recountShare = bytes(HeapShare.RECOUNT, job);
+    long recountShare = (long) (given * (double) bytes(HeapShare.RECOUNT, job));
     long recountBytes = roomWithin(recountShare, Math.max(0, freeBytes), peakOverRoom);
-    if (job.recounts() != Job.Recounts.OFF) {
+    if (recounts) {
       freeBytes += recountShare - (long) (peakOverRoom * (double) recountBytes);
     }
     long mostSpareBytes = reads ? 0 : HeapShare.READERS_STRATA.of(sharedBytes());

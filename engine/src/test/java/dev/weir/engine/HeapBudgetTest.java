@@ -100,6 +100,17 @@ class HeapBudgetTest {
         .isBetween(partialsMib - 1.0, partialsMib + 1.0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"200,1,67", "200,3,67", "256,1,112", "400,3,256"})
+  void aSmallMergerLeavesRoomForItsOwnObjects(long heapMib, int peakOverRoom, long mostMib) {
+    var budget = new HeapBudget(heapMib * MIB, false, true, false, OptionalLong.empty());
+
+    HeapBudget.Merging heap = budget.merging(job(PLAIN, "all"), peakOverRoom);
+
+    assertThat(peakOverRoom * (heap.sumsBytes() + heap.recountBytes()) + heap.partialsBytes())
+        .isBetween((mostMib - 1) * MIB, mostMib * MIB + 16);
+  }
+
   @Test
   void byDefaultThosePeaksCostNoRoom() {
     HeapBudget budget = ofEveryRole(DEFAULT_MIB, OptionalLong.empty());
