@@ -39,3 +39,11 @@ A result cannot be both never written twice and always marked, since its rows ca
 | Withdraw the batches that the producer already has | It saves a fifth of a write on a window that is late anyway. An abort's timeout is also shorter than a flush's, which a slow link would meet |
 | Forecast by the median write, and not the shorter | A needless mark loses a punctual window, and a second write only delays a late one |
 | Patch the mark into the first write's bytes | `true` is shorter than `false`, so every record's length changes. Encoding is only 30 to 50 ms of a write |
+
+## An attempt that failed
+
+Only the forecast can make the open test pass, so every long result was forecast to take 1.6 s, which is that test's delay. It then passed, and three others of `OverloadedMergerTest` failed:
+results that were committed 0.5 and 1.8 s after their window's end were marked late. It was not kept.
+
+No other forecast can do better. Until the write begins, that test's run is the same as one whose write takes 0.1 s. One must be marked and the other must not, and both have chosen by then.
+So a first result that is written once needs the mark out of the rows, which is a change of the contract.
