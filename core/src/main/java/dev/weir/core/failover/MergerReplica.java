@@ -162,7 +162,7 @@ public final class MergerReplica {
     }
   }
 
-  /** Tells it that the log threw during a step. */
+  /** Tells it that the log, or its spool, threw during a step. */
   public void failed() {
     ledgerEnd = null;
     ledgerTimeoutAtMs = Long.MAX_VALUE;
@@ -177,7 +177,7 @@ public final class MergerReplica {
     try {
       adding.run();
     } catch (UnreadablePartialException e) {
-      observer.corruptPartial(merger.discard(e.partial()));
+      merger.discard(e.partial()).forEach(observer::corruptPartial);
     }
   }
 
@@ -192,6 +192,7 @@ public final class MergerReplica {
       merger = new Merger(setup.compiled(), settings, ledgerAtStart, 0, setup.startedMs());
       publisher = new ResultPublisher(merger, leadership, log, observer);
       merger.spillsTo(log.spool());
+      merger.limitDecisionsTo(log.largestRecordBytes());
       merger.windowsAreByArrivalIn(log::isByArrival);
       owedSinceMs = merger.owedSinceMs();
       leadership.caughtUp();
@@ -586,6 +587,7 @@ public final class MergerReplica {
   private final class Records implements ShardLog.Listener {
     @Override
     public void claimed(String node, long offset) {
+      boolean wasOwn = state() != CATCHING_UP && claimant.equals(setup.node());
       claimant = node;
       if (publisher != null) {
         publisher.sawClaim();
@@ -593,6 +595,9 @@ public final class MergerReplica {
       detector.ledgerMoved();
       if (offset > ownClaimOffset && !node.equals(setup.node())) {
         leadership.rivalClaimed();
+        if (wasOwn) {
+          share.lost(log.nowMs());
+        }
       }
     }
 

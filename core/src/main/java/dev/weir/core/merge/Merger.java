@@ -8,6 +8,7 @@ import dev.weir.core.loss.InputGaps;
 import dev.weir.core.sample.LossNote;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.slice.Gap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,7 @@ public final class Merger {
   private final Rehearsals rehearsals;
 
   private long transactionsCheckedToMs = Long.MAX_VALUE;
+  private int mostRatesBytes = PastStratumRates.MOST_BYTES;
   private boolean standsBy;
   private long nextOffset;
 
@@ -83,6 +85,11 @@ public final class Merger {
   /** Gives it room for the sums of partials beyond its memory. */
   public void spillsTo(SumsSpool sumsSpool) {
     memory.spillsTo(sumsSpool);
+  }
+
+  /** Tells it the largest record that the log takes. A decision is one, and half may be rates. */
+  public void limitDecisionsTo(int bytes) {
+    mostRatesBytes = Math.min(PastStratumRates.MOST_BYTES, bytes / 2);
   }
 
   /** Gives it another share of its node's heap, as in its {@link Settings}. */
@@ -229,7 +236,11 @@ public final class Merger {
                             || !window.hasFewSamples())));
     if (running.lacksAnyOf(windowMs, sure)) {
       learner.catchUp();
-      running.offer(windowMs, sure);
+      try {
+        running.offer(windowMs, sure);
+      } catch (SpoolUnavailableException leftForLater) {
+        running.forget(windowMs);
+      }
     }
   }
 
@@ -259,13 +270,21 @@ public final class Merger {
   }
 
   /**
-   * Forgets the partial of an {@link UnreadablePartialException}, so that its input is missing, and
-   * gives its offset.
+   * Forgets the partial of an {@link UnreadablePartialException}, so that its input is missing. A
+   * spool seldom loses only one, and each would cost a new pass over the window, so those go with
+   * it.
+   *
+   * @return their offsets
    */
-  public long discard(Partial partial) {
+  public List<Long> discard(Partial partial) {
     running.forget(partial.windowMs());
-    memory.discard(partial);
-    return windows.get(partial.windowMs()).discard(partial);
+    PendingWindow window = windows.get(partial.windowMs());
+    List<Long> offsets = new ArrayList<>();
+    for (Partial lost : PartialMemory.lostWith(partial, window.partials())) {
+      memory.discard(lost);
+      offsets.add(window.discard(lost));
+    }
+    return offsets;
   }
 
   /** The offset from which the host must now feed it the partials again, if it dropped any. */
@@ -428,14 +447,14 @@ public final class Merger {
             sums.add(window.partial());
             return draft(windowMs, sums, window.used(), false);
           });
-    } catch (UnreadablePartialException leftToTheClose) {
+    } catch (UnreadablePartialException | SpoolUnavailableException leftToTheClose) {
       return Optional.empty();
     }
   }
 
   private Draft draft(
       long windowMs, WindowSums sums, List<MergeDecision.Used> used, boolean isWhole) {
-    sums.close(used, learner.pastRates());
+    sums.close(used, learner.pastRates(), mostRatesBytes);
     boolean isChecked = schedule.endMs(windowMs) <= transactionsCheckedToMs;
     PriorWindowEvidence priorEvidence =
         learner.priorEvidence(sums, windows.ledger.outliers(), isChecked);
