@@ -13,3 +13,8 @@ Then, at 8M events/s, are 250 nodes on time, and which cost grows with their num
 
 **Questions,** written before it. At full size and after the changes: is a job that starts under load on time from its second window? What does a zone's death in a burst cost? Are 24 and 12 readers on time?
 A third of the load has a third of the partials, and few readers to be slow.
+
+## The fourth run
+
+**Questions,** written before it. Does a broker's death cost one window when the input has three replicas and the job 24 shards on many brokers? Do `check` and `status` say that a query of low priority cannot keep up with 8M events/s, and is pacing on time beside it?
+Are a thousand nodes whole and on time, now that starved readers give up their partitions?
