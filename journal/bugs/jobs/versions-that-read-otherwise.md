@@ -77,3 +77,25 @@ The tests are in `ReadingChangeTest`, whose two rows for an added and a removed 
 | After the time field got another `path` or `unit`, late events in the new form left the old total exactly half | Its counter looks only for the old time | The counter of the same query in the later version is a witness too, and the two counts are added. A bill loads that counter too: the first try forgot, and it still exited 0. Without one, the total has no upper bound until `weir accept --late-input` |
 
 An event that two searches or counters find counts twice, which can only refuse a bill or widen a total. The tests are `LateEventAccountTest.thoseWhoseTime…`, `LateEventsAfterChangesIT.orIfOnlyALaterVersionAllowsItsValue` and `orIfItsTimeIsWhereALaterVersionLooksForIt`.
+
+## Found by a fourth test
+
+Each left a total, a bill or both at exactly 1,000 of 2,000, when 100 late events came as the later version wanted them.
+
+| The change | Cause |
+|---|---|
+| The time got another `path` or `unit`, and an earlier source had a field of that name | A job's members are merged by name, with the first source's place |
+| The time got another `zone` | The zone was no part of a field's place |
+| The time was renamed, with its member | Fields were paired only by name |
+| A new `path` or `format`, with a longer `lateness` or a narrower `WHERE` | The new form was counted and searched by the later query, which took those events to be on time or dropped them |
+
+**Fix.** One rule, in `MovedFields`, for totals and bills. A version that reads a field of the query otherwise, in any of its sources, vouches only if it has the same query:
+the same sources, windows, lateness, time, `WHERE` and groups. Bills ask the same of a version with another form or a higher `max_items`.
+Otherwise totals have no upper bound and bills are refused until `weir accept --late-input`. What the other query does find still counts.
+A time counts as renamed if nothing is read from its place any more, and a field of its type is read from a new one.
+
+**Not chosen.** *Call every removed field moved.* Nodes go on reading a dropped time, so that an ordinary removal of a query and its fields needs no `accept`.
+
+**Cost.** One change that both moves a field and edits the query needs one `accept`, even if the edit only widens the `WHERE` or respells it.
+
+**Tests.** `LaterFormsTest`, `LateEventAccountTest.alsoIfItHasAnotherZoneOrName` and `aVersionThatMovesTheTimeVouchesOnlyWithTheSameQuery`.

@@ -174,6 +174,33 @@ class LateEventAccountTest {
     assertThat(highs()).containsExactly("1900", "901");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "made: \\{type: timestamp} | made: {type: timestamp, zone: Asia/Tokyo}",
+        "\\bmade\\b | sold"
+      })
+  void alsoIfItHasAnotherZoneOrName(String was, String now) throws Exception {
+    publishUntilTheChange();
+    log.changeKeepingTimes(store, 10, file -> Log.inEventTime(file).replaceAll(was, now));
+    served.add(count(10).commit(), withLate(count(10), 700).with("query", "late:1").commit());
+
+    assertThat(highs()).containsExactly("1700", "701");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ness: 10s, ness: 20s", "FROM impressions, FROM impressions WHERE cost_micros > 5"})
+  void aVersionThatMovesTheTimeVouchesOnlyWithTheSameQuery(String was, String now)
+      throws Exception {
+    publishUntilTheChange();
+    log.changeKeepingTimes(
+        store, 10, file -> withMovedTime(Log.inEventTime(file)).replace(was, now));
+    served.add(count(10).commit(), count(10).with("query", "late:1").commit());
+
+    assertThat(highs()).containsExactly("null", "null");
+  }
+
   @Test
   void andNothingCountsThemIfThatVersionLacksTheQuery() throws Exception {
     publishUntilTheChange();

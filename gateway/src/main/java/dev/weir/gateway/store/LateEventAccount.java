@@ -3,6 +3,7 @@ package dev.weir.gateway.store;
 import dev.weir.core.compose.LeadIn;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.LateCounter;
+import dev.weir.core.job.MovedFields;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.Validity;
@@ -193,7 +194,8 @@ final class LateEventAccount {
 
   /**
    * A late event may be written for any version so far. Only the counter for that version's own
-   * query finds it, if a field has moved. False if there is no such counter.
+   * query finds it, if a field has moved. False if there is no such counter, or if that query is
+   * not the same.
    */
   private boolean findWitnessesOfMovedFields(
       QueryHistoryCatalog catalog, int version, QueryResultHistory own) {
@@ -205,7 +207,9 @@ final class LateEventAccount {
                 .filter(its -> !its.namesGroups() || hasGroupsOf(own, catalog.job(version), its))
                 .map(its -> new Witness(catalog.history(its.query()), Optional.of(its), true));
         found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
-        hasAll &= found.isPresent();
+        hasAll &=
+            found.isPresent()
+                && MovedFields.isSameQuery(own.job(), own.query().name(), catalog.job(mover));
       }
     }
     return hasAll;

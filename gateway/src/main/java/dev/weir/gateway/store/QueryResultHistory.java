@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.MovedFields;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.RecordLimits;
@@ -171,8 +172,7 @@ final class QueryResultHistory {
 
   /** Whether producers may write one of this query's fields in another way for a later version. */
   boolean hasFieldMovedBy(int version, Job later) {
-    return movesByVersion.computeIfAbsent(
-        version, any -> ReadingChange.movesAField(job, query, later));
+    return movesByVersion.computeIfAbsent(version, any -> MovedFields.any(job, query, later));
   }
 
   boolean isAsSureAs(QueryResultHistory other) {

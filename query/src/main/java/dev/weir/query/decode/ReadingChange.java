@@ -2,12 +2,10 @@ package dev.weir.query.decode;
 
 import dev.weir.core.job.Each;
 import dev.weir.core.job.Encoding;
-import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SourceJobs;
 import dev.weir.core.job.Sources;
-import dev.weir.core.job.Validity;
 import dev.weir.query.binary.SchemaComparison;
 import java.util.Comparator;
 import java.util.List;
@@ -63,21 +61,6 @@ public enum ReadingChange {
             source ->
                 mostItems(read.encodings().get(source))
                     > mostItems(written.encodings().get(source)));
-  }
-
-  /** Whether the reading version looks elsewhere for a field of a query, or takes another unit. */
-  public static boolean movesAField(Job written, Query query, Job read) {
-    return new Validity(written)
-        .membersReadBy(query).stream()
-            .anyMatch(own -> read.fields().stream().anyMatch(other -> isMoved(own, other)));
-  }
-
-  private static boolean isMoved(Field own, Field other) {
-    return own.name().equals(other.name()) && !placeOf(own).equals(placeOf(other));
-  }
-
-  private static List<Object> placeOf(Field field) {
-    return List.of(field.path(), field.reading().header(), field.reading().unit());
   }
 
   /** An id means a schema only at one address. A job is given another to forget the old ids. */
