@@ -20,10 +20,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -53,7 +56,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
     final long begunMs = context.clock().nowMs();
     volatile SettlingSchedule schedule;
 
-    Kept(FollowedTable table, SettlingSchedule first) {
+    Kept(FollowedTable table, SettlingSchedule first, LongFunction<FollowedTable> declaredAt) {
       this.table = table;
       schedule = first;
       var host =
@@ -69,6 +72,7 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
               () -> schedule,
               Forerunners.earlier(table, seen),
               Forerunners.all(table, seen));
+      keeper.readAs(declaredAt);
       thread = context.start("table", keeper);
       var probe = new LogEndsProbe(context.kafka(), table.topic());
       watcher =
@@ -183,16 +187,31 @@ public final class NodeTables implements RowsOfPanes.Finder, AutoCloseable {
 
   private synchronized void keep(FollowedTable table) {
     String id = idOf(table);
-    List<Long> lengthsMs =
+    List<JobManifest> versions =
         (dropped.containsKey(id) ? seen.versions() : seen.unfinished())
             .stream()
                 .filter(version -> tablesOf(version).map(this::idOf).anyMatch(id::equals))
-                .map(version -> seen.outline(version).windowLengthMs())
                 .toList();
-    if (!isClosed && !lengthsMs.isEmpty()) {
-      var schedule = new SettlingSchedule(lengthsMs);
-      kept.computeIfAbsent(id, any -> new Kept(table, schedule)).schedule = schedule;
+    if (!isClosed && !versions.isEmpty()) {
+      var schedule =
+          new SettlingSchedule(
+              versions.stream().map(version -> seen.outline(version).windowLengthMs()).toList());
+      LongFunction<FollowedTable> declaredAt = declarations(id, versions);
+      Kept its = kept.computeIfAbsent(id, any -> new Kept(table, schedule, declaredAt));
+      its.schedule = schedule;
+      its.keeper.readAs(declaredAt);
     }
+  }
+
+  /** By time, a table as some versions have it. The oldest also stands for earlier times. */
+  private LongFunction<FollowedTable> declarations(String id, List<JobManifest> versions) {
+    NavigableMap<Long, FollowedTable> byStartMs = new TreeMap<>();
+    for (JobManifest version : versions) {
+      byStartMs.put(
+          version.firstWindowMs(),
+          tablesOf(version).filter(table -> idOf(table).equals(id)).findFirst().orElseThrow());
+    }
+    return atMs -> byStartMs.floorEntry(Math.max(atMs, byStartMs.firstKey())).getValue();
   }
 
   /** The {@linkplain CopyMark marks} that the job topic should have. */

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -56,6 +57,7 @@ final class TableKeeper implements WorkerThread.Task {
   /** Of the lead, what is left when this node steps in. It differs, so that few do at once. */
   private final double stepsInAt = ThreadLocalRandom.current().nextDouble(0.4, 0.6);
 
+  private volatile LongFunction<FollowedTable> readingAt;
   private volatile TableHistory history;
   private volatile long bytes;
   private volatile boolean hasLoaded;
@@ -64,6 +66,10 @@ final class TableKeeper implements WorkerThread.Task {
   private Consumer<TableHistory> onNewHistory = any -> {};
   private HistoryTopic topic;
   private StepWriter writer;
+
+  /** The table by which the writer reads records. It has the id of {@link #table}. */
+  private FollowedTable reading;
+
   private long next = TableStep.NO_OFFSET;
   private long ownOffset;
   private long lastStepMs;
@@ -100,6 +106,7 @@ final class TableKeeper implements WorkerThread.Task {
     this.host = host;
     this.table = table;
     this.schedule = schedule;
+    readingAt = anyMs -> table;
     history = new TableHistory(table, 0, false);
     failures = RepeatedFailure.tolerated("The history of table " + table.name() + " is held up");
     lackOfRoom = new RepeatedFailure("Table " + table.name() + " does not fit in this node");
@@ -108,6 +115,14 @@ final class TableKeeper implements WorkerThread.Task {
   /** It hands over each history that it begins to read, before that has taken any step. */
   void onNewHistory(Consumer<TableHistory> listener) {
     onNewHistory = listener;
+  }
+
+  /**
+   * Tells it how the job declares the table at each time. One id covers tables that differ in how
+   * records are read, as in their registry. For any thread.
+   */
+  void readAs(LongFunction<FollowedTable> declaredAt) {
+    readingAt = declaredAt;
   }
 
   /** For any thread, as are the next seven. */
@@ -253,6 +268,11 @@ final class TableKeeper implements WorkerThread.Task {
   private boolean write() {
     long nowMs = host.nowMs.getAsLong();
     SettlingSchedule times = schedule.get();
+    FollowedTable declared = readingAt.apply(nowMs);
+    if (!declared.equals(reading)) {
+      stopWriting();
+      reading = declared;
+    }
     if (writer == null && isOverdue(times, nowMs)) {
       // A history that replaces a lost one serves no past pane, so the latest rows are the best.
       Forerunners forerunners = history.chapter().isWhole() || hadHistory() ? all : earlier;
@@ -291,14 +311,16 @@ final class TableKeeper implements WorkerThread.Task {
             : Optional.empty();
     var source = new KafkaTableTopic(host.kafka, host.probeOf.apply(table.topic()), table.topic());
     var copier =
-        new TableCopier(source, table, history.source(), inheritance, schedule, appendTimes, nowMs);
+        new TableCopier(
+            source, reading, history.source(), inheritance, schedule, appendTimes, nowMs);
     if (history.chapter().isWhole() && history.source().rereads()) {
       copier.repairFirst(
           () ->
               Migrations.of(HistoryRepairs.class)
                   .map(
                       repairs ->
-                          repairs.of(host.kafka, table, all.tables(), host.spareBytes.getAsLong()))
+                          repairs.of(
+                              host.kafka, reading, all.tables(), host.spareBytes.getAsLong()))
                   .orElse(List.of()));
     }
 

@@ -379,6 +379,40 @@ class FollowedTableIT {
   }
 
   @Test
+  void aRunningNodeReadsNewRowsByTheRegistryThatAChangeNames() throws Exception {
+    String schema =
+        "{'type':'record','name':'C','fields':[{'name':'%s','type':'string'},{'name':'%s','type':'string'}]}"
+            .replace('\'', '"');
+    try (LocalRegistry old = new LocalRegistry();
+        LocalRegistry next = new LocalRegistry();
+        Site site =
+            new Site(
+                folder,
+                "4s",
+                JOB.replace(
+                    "    columns:",
+                    "    format: avro\n    registry: " + old.address() + "\n    columns:"));
+        var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
+      old.register(1, "AVRO", schema.formatted("advertiser", "agency"));
+      next.register(1, "AVRO", schema.formatted("agency", "advertiser"));
+      site.createInput(1, "LogAppendTime");
+      createTable(site, Map.of("message.timestamp.type", "LogAppendTime"));
+      String row = "\0\0\0\0\1\2x\2y";
+      send(producer, tableOf(site), "a", row);
+      site.startNode();
+      awaitGroups(site, producer, "a,x");
+
+      String changed = site.jobText().replace(old.address(), next.address());
+      Site.succeed(site.start("apply", "--job", site.write("changed.yaml", changed)));
+      site.awaitWindowsPast(
+          JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs());
+      send(producer, tableOf(site), "b", row);
+
+      awaitGroups(site, producer, "a,x", "b,y");
+    }
+  }
+
+  @Test
   void aQueryOfThePastJoinsTheRowsOfThatTimeFromTheHistoryOrTheTopicOrIsRefused() throws Exception {
     try (Site site = new Site(folder, "4s", JOB);
         var producer = site.kafka().patient().producer(Map.of("linger.ms", 0))) {
