@@ -35,6 +35,7 @@
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
 | TABLE-REUSED-ID | [A table's record is misread](formats/tables-and-reused-ids.md) by an id that a silent registry has reused | `TableKeeperIT` |
+| TABLE-OLD-IDS | [A table's older records are misread](tables/changed-registry-ignored.md#what-is-left) by a new registry whose ids differ | `TableKeeperIT` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |

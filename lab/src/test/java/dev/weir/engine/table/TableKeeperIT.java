@@ -712,10 +712,60 @@ class TableKeeperIT {
     }
   }
 
-  private FollowedTable createTableOf(LocalRegistry registry) {
+  @Test
+  void aRowThatIsReadAgainByARegistryWithTheSameIdsStaysAsItWas() throws Exception {
+    assertThat(survivesARereadBy(avroOf("id", "owner"))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TABLE-OLD-IDS, every record is read by the registry of the present",
+      withExceptions = AssertionError.class)
+  void andSoItDoesIfTheIdMeansAnotherSchemaThere() throws Exception {
+    assertThat(survivesARereadBy(avroOf("owner", "id"))).isTrue();
+  }
+
+  private boolean survivesARereadBy(String nextSchema) throws Exception {
+    try (LocalRegistry old = new LocalRegistry();
+        LocalRegistry next = new LocalRegistry()) {
+      old.register(1, "AVRO", avroOf("id", "owner"));
+      next.register(1, "AVRO", nextSchema);
+      FollowedTable binary = createTableOf(old);
+      TableRows rows = new TableRows(binary);
+      SourceReach its;
+      try (var copier = copierOf(binary)) {
+        copyRow(copier, rows, binary, "first");
+        catchUp(copier, rows);
+        its = copier.reach();
+      }
+      byte[] before = rows.rowOf("first".getBytes(UTF_8));
+      var again =
+          new SourceReach(
+              its.topicId(), its.offsets(), its.freshMs(), false, false, true, its.lastRecords());
+      try (var heir =
+          new TableCopier(KafkaTableTopic.of(kafka, binary), tableOf(next), again, nowMs())) {
+        catchUp(heir, rows);
+      }
+      return Arrays.equals(before, rows.rowOf("first".getBytes(UTF_8)));
+    }
+  }
+
+  private void catchUp(TableCopier copier, TableRows rows) {
+    runUntil(
+        () -> {
+          rows.apply(copier.next(rows, 0, 0, 1000, nowMs()));
+          return copier.hasCaughtUp() && !copier.reach().rereads();
+        });
+  }
+
+  private FollowedTable tableOf(LocalRegistry registry) {
     String avro = "{topic: NAME-avro, format: avro, registry: '" + registry.address() + "'";
     var job = JobFile.parse(JOB.replace("{topic: NAME", avro).replace("NAME", name));
-    FollowedTable binary = FollowedTable.of(job).get(0);
+    return FollowedTable.of(job).get(0);
+  }
+
+  private FollowedTable createTableOf(LocalRegistry registry) {
+    FollowedTable binary = tableOf(registry);
     KafkaFutures.await(
         admin.createTopics(List.of(new NewTopic(binary.topic(), 1, (short) 1))).all());
     return binary;
