@@ -14,7 +14,7 @@ package dev.weir.core.job;
  *    0.4 s   mergers begin to say which partitions have not been read to the end
  *    0.6 s   idle readers begin on what slow ones still owe
  *    0.9 s   helpers mean to be done
- *    1.2 s   mergers stop waiting for a sample to be replaced
+ *    1.2 s   mergers stop waiting for a sample to be replaced, or sooner if their closes are slow
  *    1.3 s   cutoff
  * </pre>
  *

@@ -1,6 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.HelpSchedule;
 
 /**
  * Moves the cutoff of a shard with many groups by how long its closes have taken. There a window
@@ -16,7 +17,7 @@ import dev.weir.core.job.DeadlineSchedule;
  */
 final class CloseTimes {
 
-  /** A close with input missing takes about so many times as long as a whole one. */
+  /** A close with input missing or skipped takes about so many times as long as a whole one. */
   private static final int SLOWER_IF_MISSING = 2;
 
   private final DeadlineSchedule schedule;
@@ -25,6 +26,9 @@ final class CloseTimes {
   private long lastMs;
   private long earlierMs;
 
+  /** What the last close would have taken with some input skipped; 0 until known. */
+  private long ifSkippedMs;
+
   private boolean hasManyGroups;
   private boolean wasWhole = true;
 
@@ -32,7 +36,8 @@ final class CloseTimes {
     this.schedule = schedule;
   }
 
-  void took(long closeMs, boolean hadManyGroups) {
+  void took(long closeMs, boolean hadManyGroups, boolean hadSkipped) {
+    ifSkippedMs = hadSkipped ? closeMs : SLOWER_IF_MISSING * closeMs;
     earlierMs = hadManyGroups == hasManyGroups ? lastMs : 0;
     hasManyGroups = hadManyGroups;
     lastMs = Math.max(1, closeMs);
@@ -50,7 +55,7 @@ final class CloseTimes {
 
   /** A window with few groups was late, so nothing is known, and the usual cutoff holds. */
   void forget() {
-    lastMs = earlierMs = 0;
+    lastMs = earlierMs = ifSkippedMs = 0;
     hasManyGroups = false;
   }
 
@@ -71,9 +76,8 @@ final class CloseTimes {
    */
   long graceMs(boolean isOldest, boolean awaitsHelpers, long saveMs) {
     long stepMs = schedule.deadlineMs() / 20;
-    long lateMs = schedule.endMs(0) + schedule.deadlineMs() - DeadlineSchedule.LATE_MARGIN_MS;
     long spareMs =
-        lateMs - stepMs - schedule.cutoffMs(0) - SLOWER_IF_MISSING * Math.max(lastMs, earlierMs);
+        doneByMs(0) - schedule.cutoffMs(0) - SLOWER_IF_MISSING * Math.max(lastMs, earlierMs);
     boolean mayBeSlow = lastMs == 0 || awaitsHelpers || spareMs < 2 * stepMs;
     if (hasManyGroups && mayBeSlow && wasWhole && isOldest) {
       return schedule.deadlineMs();
@@ -82,5 +86,18 @@ final class CloseTimes {
     }
     long wantedMs = Math.max(2 * stepMs, awaitsHelpers ? saveMs - 2 * stepMs : 0);
     return Math.max(0, Math.min(wantedMs, spareMs));
+  }
+
+  /** When a window stops waiting for its samples to be replaced, to be on time with them. */
+  long lastChanceMs(long windowMs) {
+    long usualMs = new HelpSchedule(schedule).lastChanceMs(windowMs);
+    return hasManyGroups ? Math.min(usualMs, doneByMs(windowMs) - ifSkippedMs) : usualMs;
+  }
+
+  /** A step before a result is marked late. */
+  private long doneByMs(long windowMs) {
+    long lateMs =
+        schedule.endMs(windowMs) + schedule.deadlineMs() - DeadlineSchedule.LATE_MARGIN_MS;
+    return lateMs - schedule.deadlineMs() / 20;
   }
 }

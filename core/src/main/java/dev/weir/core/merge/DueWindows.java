@@ -1,7 +1,6 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.job.DeadlineSchedule;
-import dev.weir.core.job.HelpSchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -119,7 +118,7 @@ final class DueWindows {
     long dueSinceMs = windows.get(windowMs).dueSinceMs;
     closes.wasWhole(windows.get(windowMs).isClosed(windows.partitions));
     if (dueSinceMs <= nowMs && !schedule.isLate(windowMs, dueSinceMs)) {
-      closes.took(nowMs - dueSinceMs, isLong);
+      closes.took(nowMs - dueSinceMs, isLong, windows.get(windowMs).cover().skipsAny());
     } else if (!isLong) {
       closes.forget();
     }
@@ -202,7 +201,7 @@ final class DueWindows {
   /** A window waits a little while helpers are reading in full what a few partials sampled. */
   private boolean awaitsFullReading(long windowMs, long nowMs) {
     return !waitsForAll
-        && nowMs < new HelpSchedule(schedule).lastChanceMs(windowMs)
+        && nowMs < closes.lastChanceMs(windowMs)
         && windows.get(windowMs).isBeingReadAgain();
   }
 

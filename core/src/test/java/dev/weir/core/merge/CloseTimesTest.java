@@ -11,7 +11,7 @@ class CloseTimesTest {
   private static CloseTimes after(long... closesMs) {
     CloseTimes times = new CloseTimes(new DeadlineSchedule(10_000, 2000));
     for (long closeMs : closesMs) {
-      times.took(closeMs, true);
+      times.took(closeMs, true, false);
       times.wasWhole(true);
     }
     return times;
@@ -53,7 +53,7 @@ class CloseTimesTest {
   @Test
   void helpersHaveLongerIfOthersPartialsWereSlowToSaveButOnlyWhileTheResultCanBeOnTime() {
     CloseTimes times = after();
-    times.took(40, false);
+    times.took(40, false, false);
 
     assertThat(times.graceMs(true, true, 150)).isEqualTo(200);
     assertThat(times.graceMs(true, true, 550)).isEqualTo(350);
@@ -72,11 +72,11 @@ class CloseTimesTest {
   @Test
   void aShardWithFewGroupsWaitsLongerOnlyForHelpersAndOnlyIfItsClosesAreQuick() {
     CloseTimes times = after(50, 50);
-    times.took(50, false);
+    times.took(50, false, false);
     assertThat(times.graceMs(true, false)).isZero();
     assertThat(times.graceMs(true, true)).isEqualTo(200);
 
-    times.took(300, false);
+    times.took(300, false, false);
     assertThat(times.graceMs(true, true)).isZero();
   }
 }
