@@ -10,6 +10,7 @@
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
 | J-5 | For about 10 s, nodes write to another program's topic that has replaced one of theirs | `HandMadeTopicsIT` |
 | START-9 | With a million groups, [a job that starts under load](../decisions/starting-under-load.md) skips most of its first window | `StartUnderLoadTest` |
+| SKIP-1 | With many groups and about as much load as CPU, [readers read on until a window is late](time/waited-for-a-full-reading.md#what-is-left-skip-1) | `ShortageTest` |
 | J-57 | Readers that nearly stop at a close leave its end unread | `SharedBacklogTest` |
 | HELP-1 | [A loan misses the cutoff](reading/rescue-saved-too-late.md) if partials take 0.6 s to save, and a rescue if they take 0.8 s | `PeakFaultsTest` |
 | J-39 | A result that turns late while it is written [is written twice](time/written-twice.md) | `OverloadedMergerTest` |

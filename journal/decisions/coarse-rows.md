@@ -52,3 +52,11 @@ A client parses 19 numbers for such a row, against 12. And a write that overruns
 That is no fault of the bounds. A group meets ±1% once it has about 38,000·a·(1 + c²) events, where a is the mean odds of a skip and c is its prices' coefficient of variation. Under Zipf's law, each tenfold of that threshold costs only about 16 points of spend.
 And readers that skip at all [keep under 0.55](when-to-skip.md), so 12% skipped has mean odds near 0.4, against 1.6 or more for 61%. That is ten points, by calculation, where six were seen.
 With real partials, 41% of spend was within ±1% when a quarter of the readers skipped half, and 35% when all skipped 40%.
+
+## Why the judge's 99th percentile can be 10^13 percent
+
+It was, at full size, in windows that skipped 63%. That is neither the rounding nor an eviction, and no row has such a bound.
+The judge counts a group with no row at its window's `unlisted` bound, which is every skipped offset at the cap: 220 million times a million, over a true spend of about a thousand. `62c35477` has the same bound and the same judge.
+
+One real reader with half a core skipped 14 to 38% of four windows of about 160,000 groups, of which 3 to 5% had no row. The judge's 99th percentile was 3.5·10^10 to 1.5·10^11 percent.
+Over the rows alone it was 600 to 1,700%, the widest row had 6,900%, and 99.9% of all bounds held. The rows of the run at full size were not kept, so there only the arithmetic says so.

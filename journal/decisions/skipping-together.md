@@ -16,7 +16,7 @@ In that window a reader of a long tail hopes only until 0.4 s, if its mergers' c
 | 1.03 | 0, 0 | 0.37, 0.41 | 2,250, **1,720** | 2,430, **1,850** |
 | 1.12 | 0, 0 | 0.68, 0.68 | 1,680, 1,700 | 1,790, 1,790 |
 
-At 0.97 the first skip itself comes late, or nothing is skipped and the window is late all the same. That is not mended.
+At 0.97 the first skip itself comes late, or nothing is skipped and the window is late all the same. That is [not mended](../bugs/time/waited-for-a-full-reading.md#what-is-left-skip-1).
 
 | Turned down, on paper | Why |
 |---|---|
