@@ -15,7 +15,7 @@ class ShortageTest {
       withExceptions = AssertionError.class)
   void theyEndAWindowInTimeForItsClose() {
     StudyRun run =
-        StudyRun.of("shortage --loads 0.97 --runs 1 --far --readers 4 --windows 1 --row-us 25");
+        StudyRun.of("shortage --loads 0.97 --runs 1 --far --readers 2 --windows 2 --row-us 40");
     String[] row = run.linesThatBegin("| 0.97").get(0).split("\\|", -1);
 
     assertThat(Long.parseLong(row[LATEST_MS_COLUMN].strip())).as("%s", run).isLessThan(2000);
