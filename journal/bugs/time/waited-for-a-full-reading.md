@@ -6,7 +6,7 @@ Found in a run at full size: 1,200 partitions, 1.4 million groups, and 24 reader
 
 **Cause.** One merger's flight recording shows its three shards with nothing to add from 0.55 s, and all three beginning their drafts at 1.23 to 1.27 s.
 Readers had lent to each other all through the window, and most began to skip in its last two seconds. The planner still saw room, so shards waited for helpers to replace the samples.
-That wait ended at 1.2 s whatever the shard's size. Their close then took 1.05 s, twice that of the exact windows before. It was not cold code: no method was deoptimized until it was over.
+That wait ended at 1.2 s whatever the shard's size. Their close then took 1.05 s, twice that of the exact windows before. It was not cold code: no method was deoptimized before the drafts were done.
 
 **Fix.** A shard with many groups stops waiting when its close could just end by 1.8 s (`CloseTimes.lastChanceMs`). It goes by its last close, doubled if that skipped nothing.
 With closes of 0.5 s that is at 0.8 s, so this window would have been committed at about 1.85 s. That is computed: no run at full size followed.
