@@ -18,3 +18,7 @@ A third of the load has a third of the partials, and few readers to be slow.
 
 **Questions,** written before it. Does a broker's death cost one window when the input has three replicas and the job 24 shards on many brokers? Do `check` and `status` say that a query of low priority cannot keep up with 8M events/s, and is pacing on time beside it?
 Are a thousand nodes whole and on time, now that starved readers give up their partitions?
+
+## The fifth run
+
+**Question,** written before it. The fourth run's last, which a fault of ours left unanswered.
