@@ -231,7 +231,7 @@ final class QueryCommand implements Callable<Integer> {
     }
     RowsOfTheTime rows = evidence.rowsOf(query.job());
     RowsOfPanes.offer(query.job().namespace(), rows);
-    tables.forEach(table -> rows.find(table, rows.rowsMsOf(query.openMs()))); // It fails early.
+    tables.forEach(table -> rows.prepare(table, rows.rowsMsOf(query.openMs())));
     pastRows = Optional.of(rows);
     return query.joiningAt(rows::rowsMsOf);
   }

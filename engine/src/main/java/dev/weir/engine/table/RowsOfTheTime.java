@@ -41,6 +41,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
     private long firstJoinedMs = Long.MAX_VALUE;
     private volatile long unsettledFromMs = Long.MAX_VALUE;
     private volatile DatedRows dated;
+    private volatile boolean hasJoinedDated;
 
     Past(FollowedTable table, Job asking) {
       this.table = table;
@@ -203,7 +204,7 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
   /** The tables whose changes were dated by nothing but their producers' clocks. */
   public List<String> datedByProducers() {
     return byId.values().stream()
-        .filter(past -> past.dated != null && past.dated.trustsProducers())
+        .filter(past -> past.hasJoinedDated && past.dated.trustsProducers())
         .map(past -> past.table.name())
         .distinct()
         .toList();
@@ -212,6 +213,20 @@ public final class RowsOfTheTime implements RowsOfPanes.Finder {
   @Override
   public TableRows find(FollowedTable table, long rowsMs) {
     Past past = byId.get(idOf(table));
-    return past.recordedAt(rowsMs).orElseGet(past::dated);
+    return past.recordedAt(rowsMs)
+        .orElseGet(
+            () -> {
+              TableRows rows = past.dated();
+              past.hasJoinedDated = true;
+              return rows;
+            });
+  }
+
+  /** Loads a time's rows, so that a failure comes early. No answer rests on them yet. */
+  public void prepare(FollowedTable table, long rowsMs) {
+    Past past = byId.get(idOf(table));
+    if (past.recordedAt(rowsMs).isEmpty()) {
+      past.dated();
+    }
   }
 }

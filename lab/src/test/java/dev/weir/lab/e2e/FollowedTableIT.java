@@ -159,7 +159,7 @@ class FollowedTableIT {
                   "--job",
                   folder.resolve("job.yaml"),
                   "--from",
-                  fromMs,
+                  fromMs - 10_000, // Before the job began, and before any event.
                   "--to",
                   toMs,
                   sql.formatted(site.input())));
