@@ -4,6 +4,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.failover.WriterIds;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.JobManifest;
@@ -13,6 +14,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class JobRemoval {
 
   private static final Logger LOG = LoggerFactory.getLogger(JobRemoval.class);
+
+  private static final long LOOK_EVERY_MS = 100;
+  private static final int MOST_LOOKS = 100;
 
   private final KafkaSettings kafka;
   private final JobHistory history;
@@ -208,6 +213,16 @@ public final class JobRemoval {
     admin.deleteConsumerGroups(groups).deletedGroups().values().forEach(JobRemoval::awaitGone);
     delete(topics.stream().filter(topic -> !topic.equals(names.job())).toList());
     delete(topics.stream().filter(names.job()::equals).toList());
+    awaitUnlisted();
+  }
+
+  /** Brokers hear of a deletion after the controller, and a load would wait for such a topic. */
+  private void awaitUnlisted() {
+    for (int looks = 0;
+        looks < MOST_LOOKS && !Collections.disjoint(topics, await(admin.listTopics().names()));
+        looks++) {
+      WorkerThread.rest(LOOK_EVERY_MS);
+    }
   }
 
   private void delete(List<String> some) {
