@@ -74,7 +74,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private KafkaConsumer<byte[], byte[]> consumer;
   private int sessionTimeoutMs;
   private String topicId = "";
-  private Assignment assignment = Assignment.NONE;
+  private volatile Assignment assignment = Assignment.NONE;
   private boolean committing;
   private long committedNs = System.nanoTime();
   private final AtomicLong assignments = new AtomicLong();
@@ -174,6 +174,11 @@ public final class GroupMembership implements WorkerThread.Task {
     assignment = next;
     uncommitted.keySet().removeAll(work.accept(next));
     assignments.incrementAndGet();
+  }
+
+  /** As {@link WorkPlacement.Share#setsAside}. For any thread. */
+  public boolean isSetAside() {
+    return assignment.share().setsAside();
   }
 
   public long assignments() {

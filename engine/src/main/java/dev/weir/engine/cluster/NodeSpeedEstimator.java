@@ -218,7 +218,11 @@ final class NodeSpeedEstimator {
   }
 
   private boolean isTakenAsStarved(String node) {
-    return of(node) < 1 / MOST_RATIO;
+    return isStarved(of(node));
+  }
+
+  static boolean isStarved(double speed) {
+    return speed > 0 && speed < 1 / MOST_RATIO;
   }
 
   /** The relative speeds of some nodes, scaled so that the median node's is as believed. */

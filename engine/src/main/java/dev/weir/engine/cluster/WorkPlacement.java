@@ -132,6 +132,14 @@ public final class WorkPlacement {
       given = given == null ? List.of() : given;
       leads = leads == null ? List.of() : leads;
     }
+
+    /**
+     * Whether its node reads nothing because it is starved. It must then offer no help, for which
+     * an idle node would be the first choice.
+     */
+    boolean setsAside() {
+      return partitions.isEmpty() && NodeSpeedEstimator.isStarved(speed);
+    }
   }
 
   private static final class Holder {

@@ -117,7 +117,12 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("rescue-planner", planner)::close);
     if (offer.reads()) {
       var progress =
-          new StatusSender(context, offer.zone(), readerThreads, plans, this::isAvailable);
+          new StatusSender(
+              context,
+              offer.zone(),
+              readerThreads,
+              plans,
+              () -> isAvailable() && !membership.isSetAside());
       closers.push(context.start("progress", progress)::close);
     }
   }

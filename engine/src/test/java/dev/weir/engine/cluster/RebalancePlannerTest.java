@@ -26,6 +26,7 @@ class RebalancePlannerTest {
   private final Map<String, Double> speeds = new TreeMap<>();
   private RebalancePlanner balancer = new RebalancePlanner(1);
   private List<Member> members;
+  private Map<String, Share> shares;
   private long[] events = {};
   private double hotFactor = 1;
   private int rebalances;
@@ -126,6 +127,7 @@ class RebalancePlannerTest {
     speeds.put("n7", 0.05);
     run(8, NORMAL / 2);
     assertThat(partitionsOf("n7")).isEmpty();
+    assertThat(shares.keySet()).filteredOn(node -> shares.get(node).setsAside()).containsOnly("n7");
     assertThat(rebalances).isOne();
 
     speeds.clear();
@@ -215,7 +217,7 @@ class RebalancePlannerTest {
   }
 
   private void place() {
-    Map<String, Share> shares = balancer.place(members, PARTITIONS, events, LeaderZones.UNKNOWN);
+    shares = balancer.place(members, PARTITIONS, events, LeaderZones.UNKNOWN);
     members = members.stream().map(member -> member.holding(shares.get(member.node()))).toList();
   }
 
