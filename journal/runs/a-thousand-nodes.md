@@ -1,6 +1,8 @@
 # A thousand nodes
 
-**A thousand nodes do not work yet.** Three runs joined 992 readers and 8 mergers, and each collapsed under load. The results that were seen were flagged as late or missing input.
+[Later runs](faults-and-many-nodes.md) carried the load.
+
+**A thousand nodes did not work.** Three runs joined 992 readers and 8 mergers, and each collapsed under load. The results that were seen were flagged as late or missing input.
 
 ## 1. Does the control traffic hold? (`23395602`)
 
