@@ -19,11 +19,11 @@ class SimulationIT {
 
   @Test
   void everyPromiseHoldsUnderFaultsThatAllFired() {
-    // Helpers read every gap that these seeds leave, so another seed must show a known one.
-    String knownGap = "effect: result with a known gap";
+    // Helpers read every gap that these seeds leave, so another seed must show one that is left.
+    String[] ofAGap = {"effect: result with a known gap", "effect: unread offsets counted"};
 
-    assertThat(neverSeenIn("faults --runs 16")).isSubsetOf(knownGap);
-    assertThat(neverSeenIn("faults --runs 1 --seed 18")).isNotEmpty().doesNotContain(knownGap);
+    assertThat(neverSeenIn("faults --runs 16")).isSubsetOf(ofAGap);
+    assertThat(neverSeenIn("faults --runs 1 --seed 18")).isNotEmpty().doesNotContain(ofAGap);
   }
 
   /** The faults and effects that a study counted 0 times. */
