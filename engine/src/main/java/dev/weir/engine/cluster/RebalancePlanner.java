@@ -130,11 +130,19 @@ final class RebalancePlanner {
     }
     boolean revised = speeds.revise();
     boolean uneven = placement(lastMembers, events).peakLoadRatio() < RATIO_WORTH_A_REBALANCE;
-    boolean wanted = uneven && (revised || ++windowsUneven >= LASTING_WINDOWS);
+    boolean wanted =
+        (uneven && (revised || ++windowsUneven >= LASTING_WINDOWS))
+            || lastMembers.stream().anyMatch(this::isToBeTriedAgain);
     if (wanted || !uneven) {
       windowsUneven = 0;
     }
     windowsSinceAsked = wanted ? 0 : LASTING_WINDOWS;
     return wanted;
+  }
+
+  /** One reader among many seldom lowers the peak, but it must be told that it may work again. */
+  private boolean isToBeTriedAgain(Member member) {
+    return NodeSpeedEstimator.isStarved(member.speed())
+        && !NodeSpeedEstimator.isStarved(speeds.of(member.node()));
   }
 }

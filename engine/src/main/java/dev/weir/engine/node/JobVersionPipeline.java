@@ -117,14 +117,14 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("rescue-planner", planner)::close);
     if (offer.reads()) {
       var progress =
-          new StatusSender(
-              context,
-              offer.zone(),
-              readerThreads,
-              plans,
-              () -> isAvailable() && !membership.isSetAside());
+          new StatusSender(context, offer.zone(), readerThreads, plans, this::reportsProgress);
       closers.push(context.start("progress", progress)::close);
     }
+  }
+
+  /** A node that is set aside goes on until it has handed over its partitions. */
+  private boolean reportsProgress() {
+    return isAvailable() && !(membership.isSetAside() && readerThreads.partitions().isEmpty());
   }
 
   @Override

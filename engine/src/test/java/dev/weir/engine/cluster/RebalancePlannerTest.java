@@ -132,7 +132,7 @@ class RebalancePlannerTest {
 
     speeds.clear();
     run(75, NORMAL / 2);
-    place();
+    assertThat(rebalances).isEqualTo(2);
     assertThat(partitionsOf("n7")).isNotEmpty();
   }
 
