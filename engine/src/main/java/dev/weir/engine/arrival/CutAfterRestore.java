@@ -24,19 +24,40 @@ public final class CutAfterRestore {
   private final TopicReader reader;
   private final String topic;
   private final WindowBoundaryCut cut;
+  private final List<Landmark> landmarks;
   private final List<WindowBoundaryCut.End> cutBack;
 
   /** The landmarks are those of this topic, if the copy has any. */
   public CutAfterRestore(TopicReader reader, String topic, byte[] saved, List<Landmark> landmarks) {
     this.reader = reader;
     this.topic = topic;
+    this.landmarks = landmarks;
     cut = CutJson.parse(saved).orElseThrow();
-    cutBack = cut.ends().stream().filter(end -> !isKept(end, landmarks)).toList();
+    cutBack = cut.ends().stream().filter(end -> !isKept(end)).toList();
   }
 
   /** Those that no longer have the last saved records right before the cut. */
   public List<Integer> partitionsCutBack() {
     return cutBack.stream().map(WindowBoundaryCut.End::partition).toList();
+  }
+
+  /**
+   * Those that have no landmark, and look as if they had been cut back and had grown again. A
+   * producer with a fast clock can leave the same log, so neither place can be trusted.
+   */
+  public List<Integer> partitionsInDoubt() {
+    List<TopicPartition> present = reader.partitionsOf(topic);
+    return cut.ends().stream()
+        .filter(end -> present.contains(new TopicPartition(topic, end.partition())))
+        .filter(end -> !cutBack.contains(end))
+        .filter(end -> landmarks.stream().noneMatch(its -> its.partition() == end.partition()))
+        .filter(
+            end ->
+                moved(end, EventBatch.UNKNOWN_EPOCH)
+                    .filter(place -> place.offset() < end.offset())
+                    .isPresent())
+        .map(WindowBoundaryCut.End::partition)
+        .toList();
   }
 
   /**
@@ -47,7 +68,8 @@ public final class CutAfterRestore {
   public Optional<byte[]> place(List<Integer> leaderEpochs) {
     List<WindowBoundaryCut.End> ends = new ArrayList<>();
     for (WindowBoundaryCut.End end : cut.ends()) {
-      var placed = cutBack.contains(end) ? moved(end, leaderEpochs) : Optional.of(end);
+      var placed =
+          cutBack.contains(end) ? moved(end, leaderEpochs.get(end.partition())) : Optional.of(end);
       if (placed.isEmpty()) {
         return Optional.empty();
       }
@@ -56,7 +78,7 @@ public final class CutAfterRestore {
     return Optional.of(CutJson.write(cut.withEnds(ends)));
   }
 
-  private boolean isKept(WindowBoundaryCut.End end, List<Landmark> landmarks) {
+  private boolean isKept(WindowBoundaryCut.End end) {
     var partition = new TopicPartition(topic, end.partition());
     if (!reader.partitionsOf(topic).contains(partition)) {
       return true; // It has no events to skip.
@@ -76,13 +98,12 @@ public final class CutAfterRestore {
         .allMatch(saved::contains);
   }
 
-  private Optional<WindowBoundaryCut.End> moved(
-      WindowBoundaryCut.End end, List<Integer> leaderEpochs) {
+  private Optional<WindowBoundaryCut.End> moved(WindowBoundaryCut.End end, int currentEpoch) {
     var partition = new TopicPartition(topic, end.partition());
     long logEnd = reader.end(partition);
     long offset = Math.min(logEnd, reader.offsetAt(partition, cut.boundaryMs()).orElse(logEnd));
     int epochBefore = EventBatch.UNKNOWN_EPOCH;
-    int epochAfter = leaderEpochs.get(end.partition());
+    int epochAfter = currentEpoch;
     for (var record : read(partition, offset, offset < logEnd ? 1 : 0)) {
       int epoch = record.leaderEpoch().orElse(epochAfter);
       epochBefore = record.offset() < offset ? epoch : epochBefore;

@@ -352,6 +352,16 @@ public final class JobArrival {
   /** The topic has the id of the one that the job read, as it also does after a restore. */
   private byte[] placeInSame(TopicReader reader, InputTopicFacts input, byte[] cut) {
     var check = new CutAfterRestore(reader, input.name(), cut, landmarksOf(input));
+    List<Integer> inDoubt = check.partitionsInDoubt();
+    if (!inDoubt.isEmpty()) {
+      throw new SetupException(
+          ("Partitions %s of topic %s look as if they were restored: records that are stamped after"
+                  + " the save lie before the place where it ended. This copy cannot show whether it"
+                  + " has them, so nothing is loaded. Load a copy from before the backup, or one that"
+                  + " this release made. Or else, to go on without this topic's records, create it"
+                  + " again.")
+              .formatted(inDoubt, input.name()));
+    }
     if (check.partitionsCutBack().isEmpty()) {
       return cut;
     }

@@ -13,6 +13,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.loss.InputLoss;
+import dev.weir.engine.arrival.CutAfterRestore;
 import dev.weir.engine.arrival.CutAtMove;
 import dev.weir.engine.job.JobHistory;
 import dev.weir.engine.job.SavedJob;
@@ -87,6 +88,25 @@ class MovedJobIT {
         once:
           deadline: 2s
           unique: {field: id, within: 10m}
+          sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
+      """;
+
+  private static final String TWO_LONGS =
+      """
+      {"type": "record", "name": "E", "fields": [{"name": "c", "type": "string"},
+        {"name": "%s", "type": "long"}, {"name": "%s", "type": "long"}]}
+      """;
+
+  private static final String WITH_REGISTRY =
+      """
+      topic: impressions
+      max_silence: off
+      format: avro
+      registry: %s
+      fields: {c: {type: text}, cost: {type: integer, min: 0, max: 1000}}
+      queries:
+        q:
+          deadline: 2s
           sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
       """;
 
@@ -439,24 +459,115 @@ class MovedJobIT {
       for (String id : List.of("c", "d", "e")) {
         sendStamped(site, id, 0);
       }
+      SavedJob bare = withoutLandmarks(new TotalsFolder(copy).read().job());
+      assertThatThrownBy(() -> load(site, bare)).hasMessageContaining("as if they were restored");
       assertThat(Site.succeed(site.start("totals load", "--from", copy)))
           .contains("as after a restore");
       site.startNode();
       site.awaitBacklogAndWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
       sendStamped(site, "c", 0); // Its first copy is in doubt, so it is not known for one.
       long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
-      await()
-          .atMost(Site.PATIENCE)
-          .until(
-              () ->
-                  site.results(site.topics().results()).stream()
-                      .anyMatch(its -> its.windowStart() >= toMs && its.text().contains("once")));
+      awaitUniqueWindowFrom(site, toMs);
       await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
 
       awaitBill(site, firstMs, Map.of("ca", 7L, "cb", 7L, "cc", 14L, "cd", 7L, "ce", 7L));
       assertThat(site.run("replay", "--into", site.input() + "_again", "--to", toMs))
           .doesNotContain("cannot");
     }
+  }
+
+  /** As 0.3.0 saved it. */
+  private static SavedJob withoutLandmarks(SavedJob job) {
+    return new SavedJob(
+        job.namespace(),
+        job.untilMs(),
+        job.versions(),
+        job.accepted(),
+        job.notes(),
+        null,
+        null,
+        null);
+  }
+
+  @Test
+  void aCopyWithoutLandmarksDoubtsOnlyALogThatLooksRestored() throws Exception {
+    assertThat(doubtedAfter(0, 0, 0)).containsExactly(0);
+    assertThat(doubtedAfter(-600_000, -600_000, 0)).isEmpty();
+    assertThat(doubtedAfter(-600_000, 0, 0)).as("a fast clock, with no new leader").isEmpty();
+  }
+
+  /** The backup had no record, and the first new ones come from a slow clock. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue (a limit): MOVE-OLD-COPY, old stamps hide a restore from a copy of 0.3.0",
+      withExceptions = AssertionError.class)
+  void itNoticesARestoreWhateverTheNewEventsStamps() throws Exception {
+    assertThat(doubtedAfter(-600_000, -600_000, 0)).containsExactly(0);
+  }
+
+  /** A save ended at offset 2 a minute ago, and the log's records are stamped so far from now. */
+  private List<Integer> doubtedAfter(long... skewsMs) throws Exception {
+    try (Site site = new Site(Files.createTempDirectory(folder, "site"), "20s", WITH_IDS);
+        var reader = new TopicReader(site.kafka())) {
+      site.createInput(1, "CreateTime");
+      long savedMs = System.currentTimeMillis() - 60_000;
+      for (long skewMs : skewsMs) {
+        sendStamped(site, "a", skewMs);
+      }
+      var closing = new SavedJob.Closing(site.input(), "same", 0, 2);
+      byte[] cut = CutAtMove.ofClosings(List.of(closing), site.input(), savedMs).orElseThrow();
+      return new CutAfterRestore(reader, site.input(), cut, List.of()).partitionsInDoubt();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: REPLAY-ACCEPTS, replay declines a window from between two acceptances",
+      withExceptions = AssertionError.class)
+  void aResultReplaysThoughOnlyPartOfADoubtHadBeenAccepted() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (Site site = new Site(folder, "20s", WITH_IDS)) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess oldNode = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      awaitUniqueWindowFrom(site, System.currentTimeMillis());
+      site.run("totals save", "--to", copy);
+      oldNode.stop(Site.PATIENCE);
+      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      Site.succeed(site.start("totals load", "--from", copy));
+
+      sendStamped(site, "accepted", 0);
+      awaitTwoWindowsTime();
+      site.run("accept");
+      awaitTwoWindowsTime();
+      sendStamped(site, "doubted", 0);
+      site.startNode();
+      site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
+      awaitTwoWindowsTime();
+      sendStamped(site, "accepted", 0);
+      sendStamped(site, "doubted", 0);
+      long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
+      awaitUniqueWindowFrom(site, toMs);
+      await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
+
+      assertThat(site.run("replay", "--into", site.input() + "_again", "--to", toMs))
+          .doesNotContain("cannot");
+    }
+  }
+
+  private static void awaitTwoWindowsTime() {
+    long untilMs = System.currentTimeMillis() + 2 * Site.WINDOW_MS;
+    await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > untilMs);
+  }
+
+  private static void awaitUniqueWindowFrom(Site site, long fromMs) {
+    await()
+        .atMost(Site.PATIENCE)
+        .until(
+            () ->
+                site.results(site.topics().results()).stream()
+                    .anyMatch(its -> its.windowStart() >= fromMs && its.text().contains("once")));
   }
 
   private static void copyTree(Path from, Path to) throws Exception {
@@ -470,43 +581,11 @@ class MovedJobIT {
   @Test
   void aRegistryWithOtherIdsIsRefusedUnlessTheLoadNamesIt() throws Exception {
     Path copy = folder.resolve("copy");
-    String schema =
-        """
-        {"type": "record", "name": "E", "fields": [{"name": "c", "type": "string"},
-          {"name": "%s", "type": "long"}, {"name": "%s", "type": "long"}]}
-        """;
-    String job =
-        """
-        topic: impressions
-        max_silence: off
-        format: avro
-        registry: %s
-        fields: {c: {type: text}, cost: {type: integer, min: 0, max: 1000}}
-        queries:
-          q:
-            deadline: 2s
-            sql: SELECT c, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), c
-        """;
     try (var old = new LocalRegistry();
         var next = new LocalRegistry();
-        Site site = new Site(folder, "20s", job.formatted(old.address()));
-        var producer = site.kafka().patient().producer(Map.of())) {
-      old.register(1, "AVRO", schema.formatted("bid", "cost"));
-      old.register(2, "AVRO", schema.formatted("cost", "bid"));
-      next.register(1, "AVRO", schema.formatted("cost", "bid"));
-      byte[] event = {4, 'c', 'a', 2 * 7, 2 * 50};
-      site.createInput(1, "LogAppendTime");
-      ChildProcess oldNode = site.startNode();
-      site.awaitWindows(windows -> !windows.isEmpty());
-      long firstMs =
-          JobHistory.read(site.kafka(), site.topics()).orElseThrow().first().firstWindowMs();
-      producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(2, event))).get();
-      awaitBill(site, firstMs, Map.of("ca", 7L));
-      site.run("totals save", "--to", copy);
-      oldNode.stop(Site.PATIENCE);
-      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+        Site site = new Site(folder, "20s", WITH_REGISTRY.formatted(old.address()))) {
+      long firstMs = saveAndSendByOtherIds(site, old, next, copy);
       site.write("job.yaml", site.jobText().replace(old.address(), next.address()));
-      producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(1, event))).get();
 
       Site.succeed(site.start("totals load", "--from", copy));
       String remedy = old.address() + "=" + next.address();
@@ -518,6 +597,50 @@ class MovedJobIT {
       site.awaitWindows(windows -> !windows.isEmpty());
       await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
       awaitBill(site, firstMs, Map.of("ca", 14L));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue (a limit): MOVE-REGISTRY, the old file reads new ids by the old registry",
+      withExceptions = AssertionError.class)
+  void itsEventsAreNotMisreadIfNothingNamesIt() throws Exception {
+    Path copy = folder.resolve("copy");
+    try (var old = new LocalRegistry();
+        var next = new LocalRegistry();
+        Site site = new Site(folder, "20s", WITH_REGISTRY.formatted(old.address()))) {
+      long firstMs = saveAndSendByOtherIds(site, old, next, copy);
+
+      Site.succeed(site.start("totals load", "--from", copy));
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
+
+      assertThat(awaitAnyBill(site, firstMs)).isEqualTo(Map.of("ca", 14L));
+    }
+  }
+
+  /** One event that costs 7 is saved, and another comes after. Gives the job's first window. */
+  private static long saveAndSendByOtherIds(
+      Site site, LocalRegistry old, LocalRegistry next, Path copy) throws Exception {
+    try (var producer = site.kafka().patient().producer(Map.of())) {
+      old.register(1, "AVRO", TWO_LONGS.formatted("bid", "cost"));
+      old.register(2, "AVRO", TWO_LONGS.formatted("cost", "bid"));
+      next.register(1, "AVRO", TWO_LONGS.formatted("cost", "bid"));
+      byte[] event = {4, 'c', 'a', 2 * 7, 2 * 50};
+      site.createInput(1, "LogAppendTime");
+      ChildProcess oldNode = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      long firstMs =
+          JobHistory.read(site.kafka(), site.topics()).orElseThrow().first().firstWindowMs();
+      producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(2, event))).get();
+      awaitBill(site, firstMs, Map.of("ca", 7L));
+      site.run("totals save", "--to", copy);
+      oldNode.stop(Site.PATIENCE);
+      await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      producer.send(new ProducerRecord<>(site.input(), LocalRegistry.framed(1, event))).get();
+      return firstMs;
     }
   }
 
