@@ -5,6 +5,10 @@
 
 | Id | Symptom | Test |
 |---|---|---|
+| MOVE-EMPTY | Saved events count twice if [a mirror begins after the load](moves/mirror-without-its-place.md) | `MovedJobIT` |
+| MOVE-OLD-COPY | A copy from 0.3.0 [skips new events on a restored Kafka](moves/load-onto-restored-kafka.md), if the first of them is stamped before the save | `MovedJobIT` |
+| MOVE-REGISTRY | A moved job [misreads another registry's ids](moves/move-to-another-registry.md), if neither the load nor the file names that registry | `MovedJobIT` |
+| TABLE-TAIL | A table [skips changes after its topic lost its tail](tables/regrown-table-topic.md), if the epoch is used again and the last copied offset is compacted | `TableCopierTest` |
 | AUDIT-10 | [Results are late](kafka/slow-fetch.md) on a link that slows | `SlowLinkTest` |
 | KNOWN-5 | [A limit](../../docs/concepts/limits.md#input): a broker's clock that steps back leaves a final result short | `LostInputIT` |
 | J-31 | [A limit](../../docs/concepts/limits.md#windows-by-arrival): producers' timestamps are believed before a job's first start | `UncertainCutsIT` |
@@ -38,27 +42,32 @@
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
+| K-25 | One node does all the work of `unique` and low priority. [It says when it cannot](../decisions/lanes-that-fall-behind.md) | `LaneAdviceTest`, by the measured limits |
+| K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) | `StoreRoomTest`, by the sum of its limits |
+| K-28 | Every start parses every version | `JobHistoryTest` |
+| K-36 | An election that ends near or after the next deadline [makes two windows late](../runs/a-dead-broker.md), as when a stock controller dies. A broker's return at a close can spoil another, which has no test | `SlowCloseTest` |
+| K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md), if it saw no record that Kafka still has. The log then looks as it would after a restore | `RestoreWatcherTest` |
+| QUERY-22 | [A huge event holds its reader up](sql/long-event-ends-node.md) under very many regular expressions, or while a match with a counted gap is extracted or replaced | `SlowEventTest`, for extraction |
+| J-45 | No node can start if damage on every replica [takes both copies](time/damaged-job-or-cuts.md) of a version or of the partitions' numbers. Nothing else has them, so the refusal is right | `DamagedBatchIT` |
+| DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) | `BudgetsDashboardIT`, for forecasts |
+| REPLAY-ACCEPTS | [Replay declines](moves/replay-after-accept.md) a window of a `unique` query that was published between two acceptances | `MovedJobIT` |
+| CAP-1 | A partial cannot end inside a sampled range, so [brokers with a cap of 1 MB can refuse it](../runs/long-outages-and-long-runs.md#long-names-and-too-many-groups-found-three-bugs) | `LargeBatchTest` |
 
-These are open too, and have no such test. Most show only at full size, or as a duration, which no test may assert.
+These are open too, and have no such test unless they name one. Most show only at full size, or as a duration, which no test may assert.
 
 | Id | Symptom |
 |---|---|
-| J-34, K-24, K-34 | [The large load is late](../runs/full-size-with-smaller-partials.md#what-stands-in-the-way) behind one slow broker or reader, or help that overlaps, and light skipping takes most spend off its target |
-| K-23 | [A thousand nodes collapse](../runs/a-thousand-nodes.md). Not run since [slow requests are kept](../decisions/slow-requests.md) |
+| J-34, K-24, K-34 | [The large load is late](../runs/full-size-with-smaller-partials.md#what-stands-in-the-way) behind one slow broker or reader, or help that overlaps, and light skipping takes most spend off its target. `SlowCloseTest` shows a slow broker and a slow merger |
+| K-23 | [A thousand nodes collapse](../runs/a-thousand-nodes.md). Not run since [slow requests are kept](../decisions/slow-requests.md). `SlowCloseTest` shows a starved host |
 | J-37 | A frozen broker [held composed windows](../experiments/failures/composers-coordinator.md) for 20 s. No freeze is known to bring it on: in 11 simulated ones, they came within 0.3 s of the broker's return |
 | J-47 | Some windows were late, and were never traced. In 42 simulated kills and freezes of a node near a close, the slowest result took 0.75 s |
 | J-40 | A large `HOP` is late if its panes skipped. That is CPU time, and the simulator's composer takes none |
 | J-41 | With a million groups, windows are late when a reader joins. In four simulated joins of a cold reader, with 6,000 campaigns, none skipped or was late |
 | QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s. The cuts are right and only slow, and the simulator has no cutters |
-| K-25 | One node does all the work of `unique` and low priority. [It says when it cannot](../decisions/lanes-that-fall-behind.md) |
-| K-27 | A gateway with no disk [can outgrow its heap](gateway/heap-after-inexact-windows.md) |
-| K-28 | Every start parses every version |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
-| K-36 | A stock controller's death [makes two windows late](../runs/a-dead-broker.md), which is Kafka's own time. A broker's return at a close can spoil another |
+| K-41 | A lane that is losing ground [fills the heap that live merging shares](../decisions/lanes-that-fall-behind.md#beside-live-results-k-41), and live results come later. That is probably the collector's pauses, which the simulator lacks |
 | K-44 | `regions=all` is stale with very many groups |
-| K-48 | A node [exits though nothing was restored](kafka/restore-sign-compacted.md), if it saw no record that Kafka still has. The log then looks as it would after a restore |
 | K-21 | All roles share one principal |
-| QUERY-22 | [A huge event holds its reader up](sql/long-event-ends-node.md) under very many regular expressions, or while a match with a counted gap is extracted or replaced |
-| J-45 | No node can start if damage on every replica [takes both copies](time/damaged-job-or-cuts.md) of a version or of the partitions' numbers. Nothing else has them, so the refusal is right |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
-| DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |
+| SILENCE-STATUS | With no gateway, `weir status` [names a silence up to a window late](gateway/silence-by-offsets.md) |
+| KAFKA-ABORTED | A broker can [show a user's consumer an aborted result](kafka/aborted-on-a-follower.md). That is Kafka's fault, and Weir is not misled |

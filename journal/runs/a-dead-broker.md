@@ -29,6 +29,10 @@ The cores were full from each election to its last result. In each build, one wi
 
 [The first wait was too short](../bugs/kafka/stock-election-outlasts-the-wait.md). The controller's death still makes two windows late, since nothing is acknowledged for 12 s.
 
+**Could one be enough (K-36)?** A shard's results go to one partition, which takes no write while it has no leader. If that lasts from a window's end until the next window's deadline, neither result can be committed in time,
+whatever it holds. That is a window and a deadline, so 12 s by default, and both rows for the controller exceed it. There the first window had 0.1 s before the fault, which is less than any close takes.
+A shorter outage leaves some time for the second, and the proof does not cover it. Weir needed 1.0 to 2.1 s after the election, so it can miss that deadline too. `SlowCloseTest` shows both.
+
 ## When the broker takes its partitions back
 
 The rig asked for that election itself, from 0.1 s before a close to 0.3 s after it. Away from a close it cost nothing.

@@ -39,7 +39,7 @@ Three mergers of 384 MB had three shards, beside a reader of 512 MB and a gatewa
 
 No exact value was wrong and no window came twice, before or after.
 
-**What is left.** One partial was still refused, just after the reader woke, and its window was flagged. The likely cause is that a partial cannot end in the middle of a skipped range (`OpenPartials.cutsNoSampleShort`).
+**What is left.** One partial was still refused, just after the reader woke, and its window was flagged. The likely cause is that a partial cannot end in the middle of a skipped range (`OpenPartials.cutsNoSampleShort`). `LargeBatchTest.norIfTheReaderSkips` shows that this can do it (CAP-1).
 The gateway's heap stayed near 30 MB, but its resident memory grew to 1.2 GB. That is probably its mapped files, and was not traced.
 
 ## Nodes that come and go held

@@ -26,7 +26,16 @@ The cut is now recorded by the load. Nodes used to search for it at their start,
 **Cost.** These are refused, though they may have been right: any mirror with a copy from 0.3.0, a mirror with other partitions that was saved under load or whose records repeat without stamps,
 and a new topic that producers wrote to before the save. A topic of new events has its longest partition read once.
 
-**What is left.** A mirror that is empty at the load, or that stamps anew, began after the save and has not reached the last saved records, has the same evidence as a new topic.
+**What is left (MOVE-EMPTY).** A mirror that is empty at the load, or that stamps anew, began after the save and has not reached the last saved records, has the same evidence as a new topic.
 The load warns of the second. `weir accept` could search again if the job kept the landmarks, but windows after the doubt would be published by then. That was not built.
 
-**Test.** `MovedJobIT.aLoadIsRefusedUnlessItCanTellWhichOfAMirrorsRecordsAreSaved`.
+These were weighed for it later, by reading, and none was built.
+
+| Option | Why not |
+|---|---|
+| Refuse the load | An empty topic is what the manual's own move begins with |
+| Never call that time exact | The mirror can begin at any time, so that is all time after every move |
+| Doubt a record that is stamped before the save | A producer that was paused for the move sends such events, and they are new (`aMoveGoesByNoProducersStamp…`). A mirror that stamps anew sends none |
+| Have nodes watch for the landmarks | They are the last records that a mirror copies, so the results that count the others twice are final by then. It could still open totals and refuse bills, and is the one to try |
+
+**Tests.** `MovedJobIT.aLoadIsRefusedUnlessItCanTellWhichOfAMirrorsRecordsAreSaved`. In `soIsOneThatAMirrorCopiesOnlyAfterTheLoad`, which is expected to fail, a bill has 14 for 7.

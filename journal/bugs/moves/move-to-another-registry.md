@@ -10,6 +10,6 @@ Found by an independent test.
 
 The node's file cannot simply hold from the save. The events of a mirror keep the old ids, so only the operator knows which is right. And the rollups that the load wrote carry the id of its version, which depends on the file.
 
-**What is left.** Nodes that are started with the old file, on events with other ids, have only the load's warning. So do ids that the job had not used before the save, if all others agree.
+**What is left (MOVE-REGISTRY).** Nodes that are started with the old file, on events with other ids, have only the load's warning. So do ids that the job had not used before the save, if all others agree.
 
-**Test.** `MovedJobIT.aRegistryWithOtherIdsIsRefusedUnlessTheLoadNamesIt`.
+**Test.** `MovedJobIT.aRegistryWithOtherIdsIsRefusedUnlessTheLoadNamesIt`. `itsEventsAreNotMisread…` shows what is left.

@@ -8,6 +8,6 @@ Found by an independent test.
 
 **Fix.** A decision does not say what had been accepted by then. So near a doubt, a replay that differs is tried again as if nothing had been accepted. It is still held to the decision.
 
-**What is left.** A window is still declined if its `within` has two doubts, and it was published between their acceptances.
+**What is left (REPLAY-ACCEPTS).** A window is still declined if its `within` has two doubts or two parts of one, and it was published between their acceptances.
 
-**Test.** `MovedJobIT.aLoadOntoARestoredKafkaBillsAllNewEventsAndItsResultsReplayOnceAccepted`.
+**Test.** `MovedJobIT.aLoadOntoARestoredKafkaBillsAllNewEventsAndItsResultsReplayOnceAccepted`. `aResultReplaysThough…` shows what is left.

@@ -14,6 +14,6 @@ A reading of the code found the same mistake in `TableKeeper`, which follows the
 
 **Cost.** A hash of each record, about 12 bytes for each partition in each step, and a fetch of one more batch from each partition at each check.
 
-**What is left.** A loss goes unnoticed if an epoch's number is used again and the record at the last copied offset has been compacted too. So does one in a partition of which this release has copied no record.
+**What is left (TABLE-TAIL).** A loss goes unnoticed if an epoch's number is used again and the record at the last copied offset has been compacted too. So does one in a partition of which this release has copied no record.
 
-**Tests.** `TableCopierTest.aChangeAtTheOffsetOfALostRecordIsCopied`, `aLostTailIsNoticedByItsEpoch…`, `TableKeeperIT.aKeeperThatWasAway…` and `TableAtMoveTest.aRestoredTopicThatHasGrownBack…`.
+**Tests.** `TableCopierTest.aChangeAtTheOffsetOfALostRecordIsCopied`, `aLostTailIsNoticedByItsEpoch…`, `TableKeeperIT.aKeeperThatWasAway…` and `TableAtMoveTest.aRestoredTopicThatHasGrownBack…`. `TableCopierTest.soIsOneWhoseEpochIsUsedAgain` shows what is left.

@@ -17,6 +17,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.merge.TextBatch;
 import dev.weir.query.JobFile;
 import dev.weir.query.decode.Decoders;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,6 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One batch brings a live reader far more groups than one of its partials takes. */
 class LargeBatchTest {
@@ -82,10 +85,36 @@ class LargeBatchTest {
     assertThat(partials).allMatch(partial -> partial.bytes() < 200_000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: CAP-1, a partial cannot end inside a sampled range, however large",
+      withExceptions = AssertionError.class)
+  void norIfTheReaderSkips() {
+    Reader reader = reader(job(1, true));
+    reader.room(1 << 20);
+    reader.limitPartialsTo(1 << 20);
+    List<String> lines = IntStream.range(0, GROUPS).mapToObj(n -> line(n, 1)).toList();
+    PartitionCursor cursor = reader.liveCursors().get(0);
+    cursor.located(0, 0, 0);
+    Method beginsSample =
+        ReflectionSupport.findMethod(
+                PartitionCursor.class, "beginCircularSample", long.class, long.class)
+            .orElseThrow();
+    ReflectionSupport.invokeMethod(beginsSample, cursor, GROUPS, GROUPS / 2);
+
+    readOn(reader, lines);
+
+    assertThat(partials.stream().mapToInt(Partial::bytes).max().orElseThrow()).isLessThan(1 << 20);
+  }
+
   private static void read(Reader reader, List<String> lines) {
+    reader.liveCursors().get(0).located(0, 0, 0);
+    readOn(reader, lines);
+  }
+
+  private static void readOn(Reader reader, List<String> lines) {
     PartitionCursor cursor = reader.liveCursors().get(0);
     CursorGroup group = reader.cursorGroups().get(0);
-    cursor.located(0, 0, 0);
     while (cursor.position() < lines.size()) {
       group.take(cursor, new TextBatch(0, lines), 0);
     }

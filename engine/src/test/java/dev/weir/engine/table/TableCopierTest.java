@@ -254,20 +254,34 @@ class TableCopierTest {
 
   @Test
   void aLostTailIsNoticedByItsEpochIfItsLastOffsetHasBeenCompacted() {
+    loseATailAndCompactItsLastOffset(site.topic::electLeaders);
+
+    assertThat(site.ownersOf("a", "c")).containsExactly("bob", "dave");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: TABLE-TAIL, a lost tail is missed if it is compacted in the same epoch",
+      withExceptions = AssertionError.class)
+  void soIsOneWhoseEpochIsUsedAgain() {
+    loseATailAndCompactItsLastOffset(() -> {});
+
+    assertThat(site.ownersOf("a", "c")).containsExactly("bob", "dave");
+  }
+
+  private void loseATailAndCompactItsLastOffset(Runnable afterTheLoss) {
     site.put("a", "a", "alice");
     site.put("y", "y", "yan");
     site.put("z", "z", "zoe");
     site.settle();
     site.stop(10_000);
     site.topic.cutBack(2);
-    site.topic.electLeaders();
+    afterTheLoss.run();
     site.put("a", "a", "bob");
     site.put("c", "c", "carol");
     site.put("c", "c", "dave");
     site.topic.compact(site.nowMs);
     site.settle();
-
-    assertThat(site.ownersOf("a", "c")).containsExactly("bob", "dave");
   }
 
   @Test

@@ -79,16 +79,16 @@ class SlowCloseTest {
 
   @Test
   void aBrokerThatIsReplacedInNineSecondsCostsOneWindow() {
-    assertThat(spoiledWindows(withBrokerAway(-500, 9000))).hasSize(1);
+    assertOneIsLate(withBrokerAway(9000));
   }
 
-  /** Kafka is back half a second before the second deadline, so that one could be met. */
+  /** Kafka is back 0.2 s before the second deadline, and a calm close takes less than that. */
   @Test
   @ExpectedToFail(
-      value = "Known issue: K-36, an election that ends just before a deadline spoils that window",
+      value = "Known issue: K-36, an election that ends just before a deadline makes it late",
       withExceptions = AssertionError.class)
-  void soDoesOneThatIsReplacedInTwelve() {
-    assertThat(spoiledWindows(withBrokerAway(-500, 12_000))).hasSize(1);
+  void soDoesOneThatIsReplacedJustBeforeTheSecondDeadline() {
+    assertOneIsLate(withBrokerAway(11_800));
   }
 
   /** Nothing can be committed to the shard's partition from the close to the second deadline. */
@@ -97,7 +97,12 @@ class SlowCloseTest {
       value = "Known issue (a limit): K-36, an election that spans two deadlines makes both late",
       withExceptions = AssertionError.class)
   void soDoesOneThatIsAwayAtTwoDeadlines() {
-    assertThat(spoiledWindows(withBrokerAway(0, 12_100))).hasSize(1);
+    assertOneIsLate(withBrokerAway(12_100));
+  }
+
+  /** Unlike a real merger, a simulated one hears of no election, and so misses input meanwhile. */
+  private static void assertOneIsLate(SimulatedCluster cluster) {
+    assertThat(spoiledWindows(cluster)).filteredOn(its -> its.delayMs() > DEADLINE_MS).hasSize(1);
   }
 
   private static SimulatedCluster withStarvedHost(long saveMs) {
@@ -110,9 +115,9 @@ class SlowCloseTest {
     return cluster;
   }
 
-  private static SimulatedCluster withBrokerAway(long afterCloseMs, long forMs) {
+  private static SimulatedCluster withBrokerAway(long forMs) {
     SimulatedCluster cluster = cluster(6, CHEAP_ROW_NS);
-    cluster.runUntil(CLOSE_MS + afterCloseMs);
+    cluster.runUntil(CLOSE_MS);
     cluster.shard(0).leader().downUntilMs = cluster.nowMs() + forMs;
     return cluster;
   }
