@@ -44,6 +44,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -545,8 +546,7 @@ class MovedJobIT {
       site.startNode();
       site.awaitBacklogAndWindowsPast(System.currentTimeMillis());
       awaitTwoWindowsTime();
-      sendStamped(site, "accepted", 0);
-      sendStamped(site, "doubted", 0);
+      sendInOneBatch(site, "accepted", "doubted"); // So they are in one window.
       long toMs = (System.currentTimeMillis() / Site.WINDOW_MS + 2) * Site.WINDOW_MS;
       awaitUniqueWindowFrom(site, toMs);
       await().atMost(Site.PATIENCE).until(() -> site.run("accept").contains("Accepted"));
@@ -747,11 +747,25 @@ class MovedJobIT {
   }
 
   private static void sendStamped(Site site, String id, long skewMs) throws Exception {
-    byte[] json = "{\"id\":\"%s\",\"c\":\"c%s\",\"cost\":7}".formatted(id, id).getBytes(UTF_8);
     try (var producer = site.kafka().patient().producer(Map.of())) {
       long stampMs = System.currentTimeMillis() + skewMs;
-      producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, json)).get();
+      producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, eventOf(id))).get();
     }
+  }
+
+  private static void sendInOneBatch(Site site, String... ids) {
+    try (var producer = site.kafka().patient().producer(Map.of("linger.ms", 10_000))) {
+      var sends =
+          Stream.of(ids)
+              .map(id -> producer.send(new ProducerRecord<>(site.input(), 0, null, eventOf(id))))
+              .toList();
+      producer.flush();
+      sends.forEach(KafkaFutures::await);
+    }
+  }
+
+  private static byte[] eventOf(String id) {
+    return "{\"id\":\"%s\",\"c\":\"c%s\",\"cost\":7}".formatted(id, id).getBytes(UTF_8);
   }
 
   private static void mirrorAtOtherOffsets(Site from, Site to) throws Exception {
