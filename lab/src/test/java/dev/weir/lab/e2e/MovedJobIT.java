@@ -664,6 +664,14 @@ class MovedJobIT {
       site.run("totals save", "--to", copy);
       SavedJob saved = new TotalsFolder(copy).read().job();
       await().atMost(Site.PATIENCE).untilAsserted(() -> site.run("remove", "--yes"));
+      // The controller confirms a deletion before the broker has applied it.
+      String prefix = site.topics().namespace() + ".";
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  admin.listTopics().names().get().stream()
+                      .noneMatch(its -> its.startsWith(prefix)));
       assertThatThrownBy(
               () ->
                   new JobArrival(site.kafka(), admin, saved)
