@@ -58,7 +58,8 @@ These are open too, and have no such test unless they name one. Most show only a
 | Id | Symptom |
 |---|---|
 | J-34, K-24, K-34 | [The large load is late](../runs/full-size-with-smaller-partials.md#what-stands-in-the-way) behind one slow broker or reader, or help that overlaps, and light skipping takes most spend off its target. `SlowCloseTest` shows a slow broker and a slow merger |
-| K-23 | [A thousand nodes collapse](../runs/a-thousand-nodes.md). Not run since [slow requests are kept](../decisions/slow-requests.md). `SlowCloseTest` shows a starved host |
+| K-23 | [A thousand nodes are mostly late](../runs/faults-and-many-nodes.md#the-fifth-run-a61340773-73-core-hours), behind their slowest readers. `SlowCloseTest` shows a starved host |
+| JOIN-1 | A new group [gave out no work](../runs/faults-and-many-nodes.md#the-fourth-run-a61340773-104-core-hours) while ten nodes a second joined. Seen once, with an inferred cause. It needs many processes |
 | J-37 | A frozen broker [held composed windows](../experiments/failures/composers-coordinator.md) for 20 s. No freeze is known to bring it on: in 11 simulated ones, they came within 0.3 s of the broker's return |
 | J-47 | Some windows were late, and were never traced. In 42 simulated kills and freezes of a node near a close, the slowest result took 0.75 s |
 | J-40 | A large `HOP` is late if its panes skipped. That is CPU time, and the simulator's composer takes none |
