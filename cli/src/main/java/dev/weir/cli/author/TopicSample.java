@@ -33,9 +33,6 @@ public record TopicSample(String topic, List<Entry> entries, long takenMs) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final long MOST_BYTES = 256 << 20;
 
-  /** All brokers answer at once, and by default each may send 50 MB of a busy topic. */
-  private static final int BYTES_FROM_A_BROKER = 2 << 20;
-
   /** A record. Its key is empty if it has none. */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   public record Entry(byte[] key, byte[] value, Map<String, byte[]> headers, long timestampMs)
@@ -85,9 +82,7 @@ public record TopicSample(String topic, List<Entry> entries, long takenMs) {
    * @throws SetupException if it finds none
    */
   public static TopicSample take(KafkaSettings kafka, String topic, int events, boolean waits) {
-    var consumer =
-        kafka.consumer(Map.of("fetch.max.bytes", BYTES_FROM_A_BROKER, "fetch.max.wait.ms", 10));
-    try (var reader = new TopicReader(kafka, consumer, TopicReader.USUAL_PATIENCE)) {
+    try (var reader = TopicReader.sampling(kafka)) {
       List<TopicPartition> partitions = reader.partitionsOf(topic);
       if (partitions.isEmpty()) {
         throw new SetupException("There is no topic " + topic + ". Check its name.");

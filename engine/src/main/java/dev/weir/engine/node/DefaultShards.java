@@ -89,7 +89,7 @@ final class DefaultShards {
     if (recent.isEmpty()) {
       return 0;
     }
-    try (TopicReader reader = new TopicReader(kafka)) {
+    try (TopicReader reader = TopicReader.sampling(kafka)) {
       Map<TopicPartition, Long> ends = reader.ends(List.copyOf(recent.keySet()));
       long offsets =
           ends.keySet().stream().mapToLong(p -> ends.get(p) - recent.get(p).offset()).sum();

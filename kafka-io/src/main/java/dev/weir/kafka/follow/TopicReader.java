@@ -48,6 +48,9 @@ public final class TopicReader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration POLL_WHILE_PROVING = Duration.ofMillis(5);
 
+  /** All brokers answer at once, and by default each may send 50 MB of a busy topic. */
+  private static final int SAMPLE_BYTES_FROM_A_BROKER = 2 << 20;
+
   private final KafkaSettings kafka;
   private final Consumer<byte[], byte[]> consumer;
   private final Duration patience;
@@ -81,6 +84,12 @@ public final class TopicReader implements AutoCloseable {
     if (consumer instanceof KafkaConsumer<?, ?> stock) {
       SlowBrokerProbe.watch(kafka, stock);
     }
+  }
+
+  /** One for a few records from each of many partitions. */
+  public static TopicReader sampling(KafkaSettings kafka) {
+    var settings = Map.of("fetch.max.bytes", SAMPLE_BYTES_FROM_A_BROKER, "fetch.max.wait.ms", 10);
+    return new TopicReader(kafka, kafka.consumer(settings), USUAL_PATIENCE);
   }
 
   /** One for going on past the end, which lets an idle broker hold its fetches. */
@@ -186,7 +195,7 @@ public final class TopicReader implements AutoCloseable {
     readRanges(any -> from, from < to ? Map.of(partition, to) : Map.of(), sink, hasEnough);
   }
 
-  /** The same for several partitions at once. */
+  /** The same for several partitions at once. Steps after it need a {@link #begin}. */
   public void readRanges(
       ToLongFunction<TopicPartition> from,
       Map<TopicPartition, Long> ends,
@@ -199,17 +208,22 @@ public final class TopicReader implements AutoCloseable {
             sink.take(record);
           }
         };
+    Map<TopicPartition, Long> unfinished = new HashMap<>(ends);
     repeatUntil(
-        ends,
+        unfinished,
         hasEnough,
         () -> {
-          long left = offsetsBefore(ends);
+          long left = offsetsBefore(unfinished);
           step(inRange, damaged -> getPast(damaged, sink), POLL);
-          if (offsetsBefore(ends) > left) {
+          if (offsetsBefore(unfinished) > left) {
             throw new TimeoutException(ends.keySet() + " lost records while being read");
           }
-          // Or else a busy partition's later records would crowd out the others'.
-          ends.forEach((partition, end) -> hold(partition, position(partition) >= end));
+          // Or else a busy partition's later records would crowd out the others'. It is not just
+          // held, since the consumer would keep all that it has fetched of it.
+          if (unfinished.entrySet().removeIf(end -> position(end.getKey()) >= end.getValue())
+              && !unfinished.isEmpty()) {
+            keepOnly(unfinished.keySet());
+          }
         });
   }
 
