@@ -100,7 +100,7 @@ final class PartitionPlacer implements AutoCloseable {
 
   /**
    * The consumer may never hear of added partitions. And those of one of several topics can be
-   * placed only once they have numbers.
+   * placed only once they have numbers. Like {@link #placeGatheredNodes}, it asks until it has.
    */
   void placeAddedPartitions() {
     Job job = context.compiled().job();
@@ -111,7 +111,6 @@ final class PartitionPlacer implements AutoCloseable {
     if (provenPartitions() > Math.max(seen, provenWhenPlaced)
         || (context.numbering().coverSoon(partitionsSeen)
             && context.numbering().count(job, partitionsSeen) > partitionsPlaced)) {
-      partitionsSeen = Map.of();
       rebalance.accept("the input has new partitions");
     }
   }
