@@ -60,5 +60,6 @@ These are open too, and have no such test. Most show only at full size, or as a 
 | K-21 | All roles share one principal |
 | QUERY-22 | [A huge event holds its reader up](sql/long-event-ends-node.md) under very many regular expressions, or while a match with a counted gap is extracted or replaced |
 | J-45 | No node can start if damage on every replica [takes both copies](time/damaged-job-or-cuts.md) of a version or of the partitions' numbers. Nothing else has them, so the refusal is right |
+| NUMBERS-1 | [Partitions are renumbered in silence](jobs/renumbered-after-truncation.md) after Kafka truncates the job topic, and earlier bills are refused. A wrong bill is suspected, but was not seen |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
 | DASHBOARD-1 | Forecasts jump after a burst, a gateway that wakes blames the producers, and [some smaller faults remain](gateway/dashboard-budgets.md) |
