@@ -71,6 +71,7 @@ These are open too, and have no such test unless they name one. Most show only a
 | K-41 | A lane that is losing ground [fills the heap that live merging shares](../decisions/lanes-that-fall-behind.md#beside-live-results-k-41), and live results come later. That is probably the collector's pauses, which the simulator lacks |
 | K-44 | `regions=all` is stale with very many groups |
 | K-21 | All roles share one principal |
+| NUMBERS-1 | [Partitions are renumbered in silence](jobs/renumbered-after-truncation.md) after Kafka truncates the job topic, and earlier bills are refused. A wrong bill is suspected, but was not seen |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
 | SILENCE-STATUS | With no gateway, `weir status` [names a silence up to a window late](gateway/silence-by-offsets.md) |
 | KAFKA-ABORTED | A broker can [show a user's consumer an aborted result](kafka/aborted-on-a-follower.md). That is Kafka's fault, and Weir is not misled |
