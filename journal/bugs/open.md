@@ -69,6 +69,8 @@ These are open too, and have no such test unless they name one. Most show only a
 | QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s. The cuts are right and only slow, and the simulator has no cutters |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
 | K-41 | A lane that is losing ground [fills the heap that live merging shares](../decisions/lanes-that-fall-behind.md#beside-live-results-k-41), and live results come later. That is probably the collector's pauses, which the simulator lacks |
+| REGISTRY-SLOW | With a registry that answers in 0.7 s and 20 changes of a table a second, 3 to 5 of 19 windows missed input. `ReusedIdGate` asks about one id at a time. An independent test found it, as a cost of that gate, and no test is written yet |
+| REPLAY-CODEC | `ReplayCommand.create` does not set `compression.type=producer`. The same test found it, and none is written yet |
 | K-44 | `regions=all` is stale with very many groups |
 | K-21 | All roles share one principal |
 | NUMBERS-1 | [Partitions are renumbered in silence](jobs/renumbered-after-truncation.md) after Kafka truncates the job topic, and earlier bills are refused. A wrong bill is suspected, but was not seen |

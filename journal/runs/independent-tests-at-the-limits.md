@@ -8,7 +8,7 @@ Three tests ran on `d2e01027d`, and two on the fixes that followed, on three to 
 | Clients and connectors | Eight wrong answers: two of reused schema ids in tables, three of late events after a change, and three in Protobuf or Avro. One bound was too wide | No false `safe` in 70,968 budget rows under 20 faults, and no leak in 665 answers to limited tokens |
 | The operator's tools | Three wrong answers: a table's topic that was cut back, a load onto a restored Kafka, and a move to another registry. Lanes that fell behind, and a declined replay | Upgrades from `62c35477` and `cf026fb1` under faults, ids on a full disk, and five moves |
 | The core's fixes, at `7f40da129` | Added partitions that were never placed, and partitions that were renumbered | 0.16% of 986,000 extrapolated rows missed on spend. Bills were exact through 14 faults with overlapping help |
-| The other fixes, at `a61340773` | Wrong answers in tables that were cut back or changed registry, and in late events whose time had moved | |
+| The other fixes, at `a61340773` | Four wrong answers: two in tables that were cut back, one in a table that changed registry, and late events whose time had moved. A slow registry cost live input, and a replay lost its codec | Eight loads, 27 of 28 cases of formats, and lanes through kills and replay |
 
 The first did not judge P14, P20, P25, P28 to P30, streams or composed windows, and looked only for gross errors in P7 and P8. **No independent test has tried the fixes made after `a61340773`.**
 
