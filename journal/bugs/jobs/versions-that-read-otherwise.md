@@ -99,3 +99,6 @@ A time counts as renamed if nothing is read from its place any more, and a field
 **Cost.** One change that both moves a field and edits the query needs one `accept`, even if the edit only widens the `WHERE` or respells it.
 
 **Tests.** `LaterFormsTest`, `LateEventAccountTest.alsoIfItHasAnotherZoneOrName` and `aVersionThatMovesTheTimeVouchesOnlyWithTheSameQuery`.
+
+The same test moved the time twice, and sent 100 late events in each new form. The total's `high` was 2,000 for a true 3,000, since all moved forms counted as one, of which the largest count was taken.
+Each version that moves a field is now a form of its own (`LateEventAccountTest.thoseOfEachPlaceAddUpIfItMovesTwice`).

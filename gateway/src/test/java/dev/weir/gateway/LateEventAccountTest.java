@@ -202,6 +202,20 @@ class LateEventAccountTest {
   }
 
   @Test
+  void thoseOfEachPlaceAddUpIfItMovesTwice() throws Exception {
+    publishUntilTheChange();
+    log.changeKeepingTimes(store, 10, file -> withMovedTime(Log.inEventTime(file)));
+    served.add(count(10).commit(), count(10).with("query", "late:1").commit());
+    log.changeKeepingTimes(
+        store, 11, file -> withMovedTime(Log.inEventTime(file)).replace("path: sold", "path: at"));
+    served.add(count(11).commit());
+    served.add(withLate(count(11), 200).with("query", "late:1").commit());
+    served.add(withLate(count(11), 700).with("query", "late:2").commit());
+
+    assertThat(highs()).containsExactly("1900", "901");
+  }
+
+  @Test
   void andNothingCountsThemIfThatVersionLacksTheQuery() throws Exception {
     publishUntilTheChange();
     log.changeKeepingTimes(store, 10, file -> withMovedTime(renamed(file)));

@@ -37,17 +37,16 @@ final class LateEventAccount {
   private static final long SHORT_WINDOW_MS = 60_000;
 
   /** The witnesses of one version that look for events in the same form take much the same. */
-  private record Form(int version, boolean isMoved) {}
+  private record Form(int version, int movedBy) {}
 
   /**
    * What counted the range's late events under one version of the job.
    *
-   * @param isMoved whether it looks for the query's fields where a later version has moved them
+   * @param movedBy the later version in whose places it looks for the query's fields, or 0
    */
-  private record Witness(
-      QueryResultHistory history, Optional<LateCounter> counter, boolean isMoved) {
+  private record Witness(QueryResultHistory history, Optional<LateCounter> counter, int movedBy) {
     Form form() {
-      return new Form(version(), isMoved);
+      return new Form(version(), movedBy);
     }
 
     int version() {
@@ -180,7 +179,7 @@ final class LateEventAccount {
           counter
               .map(its -> catalog.history(its.query()))
               .or(() -> lineage.inVersion(version))
-              .map(history -> new Witness(history, counter, false));
+              .map(history -> new Witness(history, counter, 0));
       found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
       boolean hasMovedForms = findWitnessesOfMovedFields(catalog, version, own);
       if (found.isEmpty() || !hasMovedForms || reading == ReadingChange.DIFFERENT) {
@@ -202,10 +201,11 @@ final class LateEventAccount {
     boolean hasAll = true;
     for (int mover = own.jobVersion() + 1; mover <= version; mover++) {
       if (own.hasFieldMovedBy(mover, catalog.job(mover))) {
+        int movedBy = mover;
         Optional<Witness> found =
             counterOf(catalog.job(version), own.query().name(), mover)
                 .filter(its -> !its.namesGroups() || hasGroupsOf(own, catalog.job(version), its))
-                .map(its -> new Witness(catalog.history(its.query()), Optional.of(its), true));
+                .map(its -> new Witness(catalog.history(its.query()), Optional.of(its), movedBy));
         found.ifPresent(witness -> witnesses.putIfAbsent(witness.history, witness));
         hasAll &=
             found.isPresent()
@@ -299,7 +299,7 @@ final class LateEventAccount {
   private long lateByQuery(int version, Stretch came) {
     return lineage
         .inVersion(version)
-        .map(own -> lateBy(new Witness(own, Optional.empty(), false), came).late())
+        .map(own -> lateBy(new Witness(own, Optional.empty(), 0), came).late())
         .orElse(0L);
   }
 
