@@ -848,9 +848,10 @@ final class TableCopier implements AutoCloseable {
     }
     Consumer<RowChange> unmet = this::delete;
     boolean hadRows = freshMs > 0 || sweep.rereads();
-    if (hadRows && !sweep.isOfNewTopic() && isTrimmed()) {
-      // Retention takes a row's record and leaves the row.
-      unmet = mayHaveMissedTombstone(nowMs) ? this::doubt : row -> {};
+    if (hadRows && isTrimmed()) {
+      // Retention takes a row's record and leaves the row. After a new start, nothing tells such a
+      // row from one whose record went with the old topic or its tail.
+      unmet = sweep.isOfNewTopic() || mayHaveMissedTombstone(nowMs) ? this::doubt : row -> {};
     }
     Consumer<RowChange> met =
         row -> {

@@ -270,6 +270,26 @@ class TableCopierTest {
     assertThat(site.ownersOf("a", "c")).containsExactly("bob", "dave");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000, 40_000})
+  void aLostTailLeavesRowsWhoseRecordsHadExpiredUnknownAndNotDeleted(int outageMs) {
+    site.put("a", "a", "alice");
+    site.topic.trim(site.settle());
+    site.put("b", "b", "bob");
+    site.put("z", "z", "zoe");
+    site.settle();
+    site.stop(outageMs);
+    site.topic.cutBack(1);
+    site.put("y", "y", "yan");
+    site.run(20_000);
+    assertThat(site.ownersOf("a", "b", "y", "never"))
+        .containsExactly(UNKNOWN, "bob", "yan", UNKNOWN);
+
+    site.put("a", "a", "alice");
+    site.delete("weir-lost-rows");
+    assertThat(site.ownersOf("a", "never")).containsExactly("alice", NO_ROW);
+  }
+
   @Test
   void aCleanElectionAfterTheLastRecordHasExpiredLosesNoRow() {
     site.put("a", "a", "alice");
