@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.query.table.RowChange;
 import dev.weir.query.table.RowParser;
+import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ import java.util.Map;
  */
 final class LostRecords {
 
-  private static final String OWN_KEY = "\0weir: lost records";
+  private static final String OWN_KEY = TableHistory.WITHDRAWAL_KEY;
 
   /** It is plain text, since operators end that doubt with a tombstone of this key. */
   static final String TRIMMED_ROWS_KEY = "weir-lost-rows";

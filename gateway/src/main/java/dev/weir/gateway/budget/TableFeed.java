@@ -6,9 +6,12 @@ import dev.weir.query.table.RowParser;
 import dev.weir.query.table.TableHistory;
 import dev.weir.query.table.TableStep.SourceReach;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,6 +28,9 @@ public final class TableFeed implements Budgets.Feed {
   /** A new table that is behind its topic is held back for so long, and then served as stale. */
   private static final long PATIENCE_MS = 5000;
 
+  private static final ByteBuffer WITHDRAWAL_KEY =
+      ByteBuffer.wrap(TableHistory.WITHDRAWAL_KEY.getBytes(StandardCharsets.UTF_8));
+
   private record Look(long askedMs, String topicId, List<Long> ends) {
     boolean isReachedBy(SourceReach reach) {
       List<Long> copied = reach.offsets();
@@ -40,6 +46,15 @@ public final class TableFeed implements Budgets.Feed {
 
   /** Those that the history has yet to reach, from the oldest. */
   private final Deque<Look> looks = new ArrayDeque<>();
+
+  /**
+   * A topic that is read again from its start gives superseded values first. So each key's last
+   * change waits here, in order, until the copy is fresher than it was at the first of them.
+   */
+  private final Map<Object, RowChange> held = new LinkedHashMap<>();
+
+  private long heldAtFreshMs;
+  private boolean isWithdrawn;
 
   private volatile BudgetTable served;
 
@@ -65,12 +80,40 @@ public final class TableFeed implements Budgets.Feed {
   public void follow(TableHistory next) {
     history = next;
     rows = empty.get();
+    held.clear();
+    isWithdrawn = false;
     freshMs = 0;
     servesAtMs = Long.MAX_VALUE;
     next.reportTo(this::take);
   }
 
   private void take(RowChange change) {
+    ByteBuffer key = ByteBuffer.wrap(change.recordKey());
+    if (isReadAgain() && rows.equals(served)) {
+      heldAtFreshMs = held.isEmpty() ? history.source().freshMs() : heldAtFreshMs;
+      held.remove(key);
+      // A doubt says what is unknown of the past, so no later change takes its place.
+      boolean isDoubt = change.cells() != null && parser.isLost(change.cells());
+      held.put(isDoubt ? new Object() : key, change);
+    } else {
+      release();
+      apply(change);
+    }
+    if (key.equals(WITHDRAWAL_KEY)) {
+      isWithdrawn = change.cells() != null;
+    }
+  }
+
+  private boolean isReadAgain() {
+    return isWithdrawn || history.source().sweeps();
+  }
+
+  private void release() {
+    held.values().forEach(this::apply);
+    held.clear();
+  }
+
+  private void apply(RowChange change) {
     ByteBuffer key = ByteBuffer.wrap(change.recordKey());
     byte[] row = change.cells();
     var made = new ChangeTime(change.fromMs(), Math.max(change.fromMs(), change.foundMs()));
@@ -108,7 +151,12 @@ public final class TableFeed implements Budgets.Feed {
           .forEach(look -> freshMs = Math.max(freshMs, look.askedMs));
       looks.removeIf(look -> look.askedMs <= freshMs);
     }
-    rows.freshAt(Math.min(freshMs, reach.freshMs()));
+    if (!isReadAgain() || reach.freshMs() > heldAtFreshMs) {
+      release();
+    }
+    if (held.isEmpty()) {
+      rows.freshAt(Math.min(freshMs, reach.freshMs()));
+    }
     servesAtMs = Math.min(servesAtMs, nowMs + PATIENCE_MS);
     if (!rows.isStale(nowMs) || nowMs >= servesAtMs) {
       served = rows;

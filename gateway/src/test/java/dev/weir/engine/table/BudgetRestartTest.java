@@ -280,6 +280,32 @@ class BudgetRestartTest {
     assertThat(gateway.tick()).isEqualTo(Map.of("c0", true));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 17_000})
+  void aTopicThatIsReadAgainBringsBackNoSupersededLimit(int outageMs) {
+    begin(new StepComposer.Sizes(64, 1 << 20, 1 << 20), TABLE);
+    write("c0", "c0", 99);
+    write("c1", "c1", 9000);
+    IntStream.range(0, 300).forEach(nth -> write("c2", "c2", 1000 + nth));
+    write("c0", "c0", 9000);
+    write("c1", "c1", 100);
+    write("c3", "c3", 9000);
+    site.run(20_000);
+    var gateway = new Gateway();
+    assertThat(gateway.tick()).containsEntry("c0", true).containsEntry("c1", false);
+
+    site.stop(outageMs);
+    site.topic.cutBack(1);
+    write("c4", "c4", 9000);
+    for (int tick = 0; tick < 200; tick++) {
+      site.run(100);
+      assertThat(gateway.tick()).containsEntry("c1", false);
+      assertThat(gateway.alertedLimits()).doesNotContain(99.0);
+    }
+
+    assertThat(gateway.tick()).isEqualTo(Map.of("c0", true, "c1", false, "c2", true, "c4", true));
+  }
+
   private void publishPastMidnight() {
     IntStream.range(1, 8).forEach(nth -> store.add(log.window(nth, 0).commit()));
   }

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
  */
 public final class TableHistory {
 
+  /** It has a row from when a topic's last records were lost unread, until that is read again. */
+  public static final String WITHDRAWAL_KEY = "\0weir: lost records";
+
   private record Whole(Chapter chapter, TableRows rows, long firstBytes, long sinceMs) {}
 
   /** It changes at once, so that no pane is looked for in a chapter that has ended before it. */
