@@ -40,6 +40,7 @@
 | DISK-1 | A gateway exceeds a small `--disk-mb` | `ChurnTest` |
 | GATEWAY-41 | The dashboard shows some amounts in millionths | `CsvFormatTest` |
 | TABLE-REUSED-ID | [A table's record is misread](formats/tables-and-reused-ids.md) by an id that a silent registry has reused | `TableKeeperIT` |
+| TABLE-OLD-IDS | [A table's older records are misread](tables/changed-registry-ignored.md#what-is-left) by a new registry whose ids differ | `TableKeeperIT` |
 | QUERY-1 | `weir verify` rejects a huge Protobuf event | `ProtobufTest` |
 | KNOWN-9, BOUNDS-1, J-12 | [A limit](../../docs/concepts/limits.md#bounds): a skipped range can hide a campaign's first expensive events | `AdHocSampleTest`, `LumpsIT`, `SimulationIT`, `SkippedRangeCoverageTest` |
 | J-33 | [A limit](../../docs/concepts/limits.md#input): compaction between two looks at the settings goes unseen | `InputSettingsWatcherTest` |
@@ -68,8 +69,11 @@ These are open too, and have no such test unless they name one. Most show only a
 | QUORUM-8 | By arrival, [results miss input](time/cutters-on-slow-links.md) over a round trip of more than 1 s. The cuts are right and only slow, and the simulator has no cutters |
 | K-33 | With spread keys, [bounds in overload are still wider](../decisions/a-small-node-in-a-burst.md#where-it-stands) than at `cf026fb1`. With hashed keys, good capacity is a tenth lower |
 | K-41 | A lane that is losing ground [fills the heap that live merging shares](../decisions/lanes-that-fall-behind.md#beside-live-results-k-41), and live results come later. That is probably the collector's pauses, which the simulator lacks |
+| REGISTRY-SLOW | With a registry that answers in 0.7 s and 20 changes of a table a second, 3 to 5 of 19 windows missed input. `ReusedIdGate` asks about one id at a time. An independent test found it, as a cost of that gate, and no test is written yet |
+| REPLAY-CODEC | `ReplayCommand.create` does not set `compression.type=producer`. The same test found it, and none is written yet |
 | K-44 | `regions=all` is stale with very many groups |
 | K-21 | All roles share one principal |
+| NUMBERS-1 | [Partitions are renumbered in silence](jobs/renumbered-after-truncation.md) after Kafka truncates the job topic, and earlier bills are refused. A wrong bill is suspected, but was not seen |
 | J-25, K-15, K-16, K-18 | Unflagged wrong answers that [stay limits](../decisions/limits-that-stay.md) |
 | SILENCE-STATUS | With no gateway, `weir status` [names a silence up to a window late](gateway/silence-by-offsets.md) |
 | KAFKA-ABORTED | A broker can [show a user's consumer an aborted result](kafka/aborted-on-a-follower.md). That is Kafka's fault, and Weir is not misled |
