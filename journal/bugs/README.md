@@ -129,6 +129,7 @@
 
 ## Formats
 
+- [An Avro alias was ignored if another branch of a union had that name](formats/aliases-by-branch.md)
 - [An Avro schema with a hyphen in its namespace could not be read](formats/avro-names.md)
 - [A backfill emptied the first of two repeated hours (K-16)](formats/backfill-in-the-repeated-hour.md)
 - [Some bad values each cost an exception (J-55)](formats/bad-values-threw.md)
@@ -137,6 +138,7 @@
 - [`each` summed Debezium's mark for an array that was not sent](formats/each-sums-an-unsent-array.md)
 - [An Avro union's scalar branch on the way to `each` passed for an empty list](formats/each-through-a-union.md)
 - [`unique` compared ids that no producer had written (OTHERS-1, OTHERS-9)](formats/ids-that-were-not-written.md)
+- [With `each`, a total allowed for `max_items` twice over](formats/items-allowed-for-twice.md)
 - [A late schema was forgotten (J-9), and one that no node saw is junk (J-17, J-29)](formats/late-schema-forgotten.md)
 - [Totals went on lacking events whose schema came late (KNOWN-26)](formats/late-schema-totals.md)
 - [One valid record stalled its reader for minutes](formats/long-record-stalls-reader.md)
@@ -144,16 +146,19 @@
 - [A bill hung for ever after the schema registry moved](formats/moved-registry.md)
 - [A late schema was never added once both copies of its note were lost (J-9)](formats/notes-of-schemas-lost-twice.md)
 - [`null_if: [-1]` missed `-1.0` (VALUES-3)](formats/null-if-by-value.md)
+- [proto2 strings that are not UTF-8 were read as the same text](formats/proto2-strings-that-are-no-text.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](formats/protobuf-editions.md)
 - [The key did not supply a plain Protobuf id whose path has an index](formats/protobuf-id-in-a-list.md)
 - [The new Protobuf parser refused custom options, and dropped some fields](formats/protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](formats/protobuf-memory.md)
+- [A Protobuf field of another wire type was read as absent](formats/protobuf-wire-types.md)
 - [`weir query --within` did not end while the registry was down (CONNECTORS-1)](formats/query-waits-for-registry.md)
 - [A registry's contexts, rules and old message indexes were misread](formats/registry-contexts-and-rules.md)
 - [An id that was reused while the registry was silent left totals wrong for good (J-28)](formats/reused-id-in-an-outage.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](formats/reused-schema-id.md)
 - [A field's type was not checked against the job's own schema](formats/schema-type-unchecked.md)
 - [Results were unflagged while a silent registry may have reused an id (J-28)](formats/silent-registry-unflagged.md)
+- [A table's records were read by a schema whose id had been reused](formats/tables-and-reused-ids.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](formats/unknown-schema.md)
 - [Repeated hours, JSON in text, Debezium's marks and empty messages](formats/values-that-were-not-what-they-seemed.md)
 - [Values with two readings were called exact (K-15, K-9)](formats/values-with-two-readings.md)
@@ -162,6 +167,7 @@
 
 ## Gateway
 
+- [Advice that named the wrong cause or command](gateway/advice-that-misled.md)
 - [Alerts went by a limit that their day never had, or never came (CLIENT-7, K-3, K-11)](gateway/alerts-by-the-wrong-limit.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](gateway/audit-leak.md)
 - [A backlog outran the rollups (ROLLUPS-2)](gateway/backlog-outran-rollups.md)
@@ -171,6 +177,7 @@
 - [A later page of a budget was `safe` though spent, or covered another range (CLIENT-10)](gateway/budget-pages.md)
 - [A budget's table lacked rows that a join of it had (OTHERS-2, OTHERS-3, OTHERS-5)](gateway/budget-rows-differ-from-a-join.md)
 - [Two wrong answers of budgets](gateway/budgets-at-midnight-and-behind-a-transaction.md)
+- [An open Budgets tab kept the unit of an old measure](gateway/budgets-tab-kept-an-old-unit.md)
 - [Totals ran across a field's move to another header (VALUES-11)](gateway/changed-header.md)
 - [Prometheus' total was clipped by a change of the job, with no sign (ROLLUPS-7)](gateway/clipped-gauges.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](gateway/commit-order.md)
@@ -251,6 +258,7 @@
 
 ## Jobs
 
+- [`weir apply` said "Cannot reach Kafka" while one broker of three was frozen](jobs/apply-beside-a-frozen-broker.md)
 - [`weir apply` refused the file that its job already had](jobs/apply-own-file.md)
 - [`weir apply` took a file that left out every event](jobs/apply-takes-misspelt-each.md)
 - [weir apply did not finish under faults with very short panes (APPLY-1)](jobs/apply-with-short-panes.md)
@@ -265,6 +273,7 @@
 - [Retention deleted a test's record (J-79)](jobs/record-from-1970.md)
 - [A stored file that is now refused went on giving wrong exact results (STORED-2)](jobs/refused-stored-file.md)
 - [Removing a query in event time could stop every merger](jobs/removed-query-by-other-fields.md)
+- [Partitions are renumbered in silence after Kafka truncates the job topic (NUMBERS-1)](jobs/renumbered-after-truncation.md)
 - [A repaired topic passed for one that nodes created, and was deleted](jobs/repaired-topic-passed-for-own.md)
 - [Replay never ended if the job was changed meanwhile (REPLAY-1)](jobs/replay-past-a-seal.md)
 - [Own topics that were made or placed badly](jobs/topics-made-by-others.md)
@@ -284,16 +293,19 @@
 - [SAMPLING-2: totals over groups missed when one batch held some of every group](kafka/batch-of-every-group.md)
 - [One batch of long names cost a window its recount (STRESS-8)](kafka/batch-of-long-names.md)
 - [SAMPLING-8: `low` was above the truth when cheap events came in batches](kafka/batches-of-free-events.md)
+- [After a broker's death, claims waited 5 s for that broker (K-36)](kafka/claim-waits-for-dead-broker.md)
 - [A full temporary folder ended a node at its first zstd batch (STRESS-7)](kafka/codec-needs-disk.md)
 - [RECORD-7: a merger took the partition count from one broker](kafka/count-from-one-broker.md)
 - [FAILOVER-1, 2, 3 and 7, RECORD-1, 2 and 9: cuts believed one broker](kafka/cuts-in-a-split.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](kafka/deposed-leader.md)
 - [`weir doctor` asked for the example's topic](kafka/doctor-asked-for-the-example.md)
 - [An election during a restart of Weir needed an operator](kafka/election-while-down.md)
+- [While a leader was dead, nodes asked the other brokers in a tight loop](kafka/end-asked-in-a-loop.md)
 - [RECORD-3 and 4: commands read to a deposed leader's end](kafka/ends-from-deposed-leader.md)
 - [A result was exact a moment before its time fell into doubt](kafka/exact-before-its-doubt.md)
 - [A split stopped an export for over a minute](kafka/export-waits-in-a-split.md)
 - [A merger stopped for good on a fetch of zeros](kafka/fetch-of-zeros.md)
+- [`weir check` ran out of memory on a busy topic of many partitions](kafka/finished-ranges-fill-the-heap.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](kafka/first-batch.md)
 - [A forced election left no doubt if no broker restarted (J-25)](kafka/forced-election-unwatched.md)
 - [One gzip batch of 160 kB ended a node](kafka/gzip-members.md)
@@ -310,6 +322,7 @@
 - [A partial from before a restore cost a window its bill (RESTORE-1)](kafka/partial-outlives-restore.md)
 - [No rescue plan reached any node while brokers were split](kafka/plans-stay-with-deposed-leader.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](kafka/producer-stays-with-deposed-leader.md)
+- [An outage of the identity provider ended every node (OTHERS-6)](kafka/provider-outage.md)
 - [A merger published as exact before it had read the doubts (OPS-2)](kafka/published-before-reading-doubts.md)
 - [Three of seven brokers passed for a majority](kafka/quorum-of-five.md)
 - [With two brokers, the loss of either stopped every result](kafka/quorum-of-two.md)
@@ -326,8 +339,10 @@
 - [Settings, groups and transactions were taken from one broker](kafka/settings-from-one-broker.md)
 - [Ways in which a shard stopped for good](kafka/shard-stalls.md)
 - [One small batch stalled a reader for minutes, and then ended its node](kafka/slow-batch.md)
+- [A slow claim or commit failed after 5 s, and a dropped connection was kept for 15 (SLOW-1)](kafka/slow-commit-given-up.md)
 - [A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)](kafka/slow-fetch.md)
 - [Slow answers to a quorum were thrown away](kafka/slow-proofs-dropped.md)
+- [With stock brokers, a broker's death left a window late and incomplete](kafka/stock-election-outlasts-the-wait.md)
 - [By arrival, a new process took the time from one broker](kafka/time-from-one-broker.md)
 - [By arrival, one broker's time was believed without a vote (CLOCK-1)](kafka/time-without-a-vote.md)
 - [Under a quota, a reader that had lost one window lost them all (QUOTA-3)](kafka/trailing-under-quota.md)
@@ -336,9 +351,11 @@
 ## Low-priority
 
 - [A query of low priority called a window exact though its input was lost](low-priority/exact-over-lost-input.md)
+- [Ten lanes of short windows fell behind for good on an idle node](low-priority/many-lanes-of-short-windows.md)
 - [An inexact row of low priority had the next live window recounted](low-priority/needless-recount.md)
 - [An event that was invalid only at low priority had no dead letter](low-priority/no-dead-letter.md)
 - [One stuck source stopped every query of low priority](low-priority/one-source-stopped-all.md)
+- [A lane stayed with a table that had outgrown the heap, and waited for a deleted topic (LANE-1, LANE-2)](low-priority/outgrown-table-and-deleted-topic.md)
 - [Recounts that a query of low priority was owed could be forgotten](low-priority/owed-recounts-dropped.md)
 - [Some stragglers never corrected a query of low priority](low-priority/stragglers-never-corrected.md)
 - [A slow write of low priority hid live results, or lost its own window](low-priority/write-hid-live-results.md)
@@ -348,22 +365,31 @@
 - [`weir accept` ended a move's doubt before any node had started (MOVE-3)](moves/accept-before-start.md)
 - [Three refusals gave advice that could not be followed](moves/advice-that-could-not-be-followed.md)
 - [A frozen node published into the job that had replaced its own (OPS-1)](moves/frozen-node-through-restore.md)
+- [A load just after a removal timed out](moves/load-just-after-a-removal.md)
 - [After a load was killed, a node began a new, empty job (MOVE-4)](moves/load-killed-early.md)
+- [A load onto a restored Kafka skipped new events](moves/load-onto-restored-kafka.md)
 - [A move onto a mirror lost its first events if a batch spanned the cut](moves/mirror-batch-across-the-cut.md)
 - [A load cut a mirror too early among records that repeat](moves/mirror-matched-too-early.md)
+- [A load onto a mirror in which it found no place went by timestamps](moves/mirror-without-its-place.md)
 - [A move onto a mirror lost the events that were in flight at the save (K-12)](moves/move-onto-mirror.md)
+- [A moved job read its first events by the old schema registry](moves/move-to-another-registry.md)
 - [A job could not be saved before its upgrade (MOVE-6)](moves/no-backup-before-upgrade.md)
+- [An older copy after a killed load left the time between them lost](moves/older-copy-after-killed-load.md)
+- [Replay declined the results of a `unique` query after an acceptance](moves/replay-after-accept.md)
 - [A loaded job lost the rows that only its history had (MOVE-2)](moves/restore-drops-kept-rows.md)
 - [A loaded job joined old events to today's rows (MOVE-1)](moves/restore-joins-later-rows.md)
 - [A copy could lack the stragglers of its last window, unflagged](moves/stragglers-in-last-window.md)
+- [Two acceptances of parts of one doubt undid each other](moves/two-accepts-at-once.md)
 - [An upgrade failed where nodes may not create topics (MOVE-5)](moves/upgrade-with-printed-topics.md)
 
 ## Publishing
 
 - [Another job's partials](publishing/another-jobs-partials.md)
+- [Alerts and exports ignored `results_codec` (OTHERS-10)](publishing/codecs-that-users-read.md)
 - [A commit that Kafka's client sends again](publishing/commit-sent-again.md)
 - [A changer that died held all results up (KNOWN-28)](publishing/dead-changer.md)
 - [`--exact` gave windows up](publishing/exact-gives-up.md)
+- [A slow merger took back the shards that it had been fenced from](publishing/fenced-merger-took-back.md)
 - [The gateway judged transactions by a weaker rule than Kafka's](publishing/gateway-transaction-rule.md)
 - [Two slow writes cost a result most of its rows (K-39)](publishing/halved-after-a-delay.md)
 - [Another program's lines passed for Weir's records (OPERATOR-20)](publishing/invoices-passed-for-claims.md)
@@ -372,13 +398,17 @@
 - [With `--exact` on mergers only, a version's last windows could wait for ever](publishing/last-windows-wait.md)
 - [A node that stopped left a late mark's transaction open (K-26)](publishing/late-mark-left-open.md)
 - [A ledger that is lost, or behind](publishing/ledger-behind.md)
+- [Long names ran mergers out of memory](publishing/long-names-fill-the-heap.md)
 - [Damage made a losing proposal the job, and every window came twice](publishing/losing-proposal-after-damage.md)
+- [Each lost spilled partial cost a pass over its window](publishing/lost-spilled-partials.md)
 - [A merger blocked on its producer's metadata, and stayed ready](publishing/merger-blocked-on-metadata.md)
+- [Mergers moved shards and grew their heaps in the middle of a late close](publishing/moves-in-a-late-close.md)
 - [A merger of an older build published into the next job of its namespace](publishing/older-merger-outlives-job.md)
 - [Blocks overlapped their buffers, against Arrow's format](publishing/overlapping-buffers.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](publishing/power-cut-transactions.md)
 - [A publisher that could not reach one broker left a window uncounted](publishing/publisher-cut-off-from-leader.md)
 - [A merger was ready though nothing was published (OPERATOR-12)](publishing/ready-without-results.md)
+- [Records that brokers with a cap of 1 MB refused](publishing/records-over-a-megabyte.md)
 - [Replay held every decision](publishing/replay-memory.md)
 - [Each closed connection made writers read the results again](publishing/results-read-again.md)
 - [Segments that are smaller than a batch left a window short](publishing/segments-smaller-than-a-batch.md)
@@ -399,6 +429,7 @@
 - [J-35: added partitions went unread during a split](reading/added-partitions-unread-in-a-split.md)
 - [A reader that could not save its partials was never rescued (HISTORY-2)](reading/cannot-save-is-never-rescued.md)
 - [One invalid event could hold a reader for good](reading/dead-letter-wait.md)
+- [Under `--exact`, a window whose start had been deleted was asked for again and again](reading/deleted-start-asked-for-again.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](reading/early-start.md)
 - [An invalid event with no key was counted, in the simulator](reading/empty-key-in-columns.md)
 - [An empty search by time was taken for an empty log](reading/empty-search.md)
@@ -407,19 +438,23 @@
 - [An export repeated a shard after partitions were added to its topic](reading/export-added-partitions.md)
 - [A merger kept the room that it had when it started](reading/first-mergers-room.md)
 - [A flush of strays to a hot partition was never learned (BOUNDS-14)](reading/flush-beside-a-hot-partition.md)
+- [Added partitions were never placed if the group's sync was slow](reading/forgotten-rebalance.md)
 - [Two nodes could disagree on when a partition is handed over](reading/handover-race.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](reading/heap-budget.md)
 - [Helpers that got faster were taken for dead (LENDING-1)](reading/helpers-taken-for-dead.md)
 - [An idle partition whose events had expired cost an outage its recounts (FAILOVER-5)](reading/idle-expired-partition.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](reading/idle-thread-stops-recounts.md)
 - [One large batch overflowed a reader's table](reading/large-batch-overflowed.md)
+- [A late window took the live one's time](reading/late-window-took-the-live-ones-time.md)
 - [A merger's memory followed a window's events](reading/memory-followed-events.md)
 - [Polars could not open a block with a null group (BLOCKS-1)](reading/null-index-in-blocks.md)
+- [One starved host made every window of a thousand nodes late](reading/one-starved-host-among-many.md)
 - [A partition that was added during a split was overlooked](reading/overlooked-partition.md)
 - [A partition that was added before a new source began cost windows their recounts (TABLES-17)](reading/partition-before-new-source.md)
 - [A deposed leader sent a reader back to the start](reading/reader-sent-back.md)
 - [A release lacked the `./weir` that its manual runs](reading/release-lacks-launcher.md)
 - [A rescue missed the cutoff if partials were slow to save (HELP-1)](reading/rescue-saved-too-late.md)
+- [Shards asked again for what a woken owner had saved](reading/rescues-called-off-too-soon.md)
 - [Overloaded readers lent each other the end of a window (P25)](reading/room-at-a-close.md)
 - [A lost tail that a reader had heard of but not read](reading/seen-tail.md)
 - [A slow Kafka was taken for other faults, and answered with more work](reading/slow-kafka-taken-for-other-faults.md)
@@ -489,10 +524,13 @@
 
 - [Debezium's Avro delete of row 25 blanked row 2 (TABLES-13)](tables/binary-delete-hits-another-row.md)
 - [Debezium's `__deleted` was ignored in Avro (TABLES-3)](tables/binary-deleted-flag.md)
+- [A joined table ignored a change of its registry](tables/changed-registry-ignored.md)
 - [A producer's wrong clock moved a table's change within an outage](tables/changes-dated-by-a-wrong-clock.md)
 - [Campaign ids with one hash code stopped all results (PACING-1)](tables/colliding-names.md)
+- [`weir apply` ran out of memory on the table that it was to narrow](tables/command-outgrew-its-heap.md)
 - [A window joined an old row, since its own was compacted away in an outage (COMPACTED-1, J-1, J-2, J-3, J-4)](tables/compacted-table-row.md)
 - [A table's date 20270108 was a time in 1970 (VALUES-21)](tables/csv-date-without-dashes.md)
+- [Rows whose records had expired vanished after a table's topic was cut back](tables/cut-back-deletes-expired-rows.md)
 - [A new column revived a deleted row (TABLES-5)](tables/deleted-row-returns.md)
 - [Dropping a join while its table was unreadable left that time without recounts (TABLES-9)](tables/dropped-join-unsettled.md)
 - [Rows whose records had expired vanished after a 16 s stop (TABLES-4)](tables/expired-table-rows.md)
@@ -512,10 +550,13 @@
 - [`weir query` joined rows that the job had recorded as unknown](tables/query-forgets-unknown-rows.md)
 - [`weir query` took a stale row of one table if it also joined one of the job's](tables/query-one-time-for-all-tables.md)
 - [`weir query` joined today's rows to the past (J-11)](tables/query-present-rows.md)
+- [A query was refused for rows that none of its events joined](tables/query-refused-for-unused-rows.md)
 - [`weir query` joined the wrong one of two rival rows](tables/query-rival-written-again.md)
 - [`weir query` joined a row that was added long after the event](tables/query-row-added-later.md)
+- [A table skipped the changes that took the offsets of lost records](tables/regrown-table-topic.md)
 - [Replay ended at a window whose rows were gone (TABLES-20)](tables/replay-without-rows.md)
 - [Reading a table again brought back the value before an unreadable one (TABLES-25)](tables/reread-revives-a-value.md)
+- [A budget served superseded limits while its table was read again](tables/reread-serves-old-limits.md)
 - [A displaced row won again in the next chapter (TABLES-15)](tables/restated-row-wins.md)
 - [A row that was written again lost to the one that had displaced it (TABLES-14)](tables/rewritten-row-loses.md)
 - [Another source's longer key stopped invalid events from counting (VALUES-13, TABLES-21)](tables/shorter-key.md)
@@ -573,6 +614,7 @@
 - [Expired stragglers left earlier windows exact (K-14)](time/expired-stragglers.md)
 - [By arrival, far from the brokers, no window was ever cut again](time/far-cuts.md)
 - [A node went by its own clock if no broker stamped in 3 s](time/first-clock-reading.md)
+- [Extrapolated rows took over twice the bytes, which made results late](time/heavy-extrapolated-rows.md)
 - [A bill and a total disagreed on a source's late event that adds 0 (J-14)](time/late-event-that-adds-nothing.md)
 - [A changed query's first recount counted late events again (CHANGE-3 and CHANGE-4)](time/late-events-counted-twice.md)
 - [A refused bill was given once its late events had expired](time/late-events-expire-unread.md)
@@ -592,6 +634,7 @@
 - [`weir query` put events in other windows than the job](time/query-after-clock-step.md)
 - [weir query --within says "Exact" though its search for late events was cut short (TOLERANCE-3)](time/query-cuts-late-search.md)
 - [`weir query` was exact over events that it could not read (ADHOC-1, ADHOC-2, J-30)](time/range-not-proven-whole.md)
+- [Readers read on in a window that another had skipped, and made it late](time/read-on-in-vain.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](time/regrown-tail.md)
 - [J-10: replicas that were cut off together vouched for each other](time/replicas-cut-off-together.md)
 - [A restarted bot bid in full on a budget that was nearly gone](time/restarted-bot.md)
@@ -605,4 +648,5 @@
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](time/times-and-decimals-as-text.md)
 - [One pause left an `--exact` node late for good on a slow link](time/turns-under-exact.md)
 - [A total with no rows hid an uncertain cut](time/uncertain-cut-without-rows.md)
+- [A window waited for a full reading until it was late](time/waited-for-a-full-reading.md)
 - [A result that turned late was written twice (J-39)](time/written-twice.md)

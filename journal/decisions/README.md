@@ -17,6 +17,7 @@
 - [Budgets are totals set against a table, in the gateway](budgets.md)
 - [Changing a running job, and upgrading it](changing-a-job.md)
 - [The clock ends reading](clock-ends-reading.md)
+- [How many digits should an extrapolated row have?](coarse-rows.md)
 - [Composing windows of panes](composing.md)
 - [What uncertain cuts cost a query with `unique`](copies-in-doubt.md)
 - [What mends an exact answer that turns out to be short?](corrections.md)
@@ -36,6 +37,7 @@
 - [How is metadata proved on a cluster of many brokers?](jury-of-brokers.md)
 - [A node's compiler thresholds, and a reader's collector](jvm-flags.md)
 - [A job can run and change with no right to create topics](kafka-that-another-team-runs.md)
+- [A lane that cannot keep up says so](lanes-that-fall-behind.md)
 - [Queries of low priority go through their windows in lanes](lanes.md)
 - [Every offset after a range is counted, searched, or charged to it](late-counters.md)
 - [Fewer plans, and one object for a batch](lean-fetching.md)
@@ -66,13 +68,17 @@
 - [A tail's rows come in the order of their counts](rows-in-order-of-counts.md)
 - [Rows like their neighbours, and fewer copies in a close](rows-like-their-neighbours.md)
 - [From a result's columns straight to a few batches](rows-to-batches.md)
+- [When must a writer search for a torn commit?](ruling-out-a-power-cut.md)
 - [A reader samples events only while that is seen to save time](sampling-on-trial.md)
+- [What made mergers late after a zone's death?](seats-wait-for-the-close.md)
 - [A record with several events is cut into values that the one decoder reads](several-events-in-a-record.md)
 - [Several topics in one job](several-sources.md)
 - [A source that falls silent](silent-sources.md)
 - [A simulator](simulator.md)
+- [How long should a reader read on, once another has skipped?](skipping-together.md)
 - [When may a client give a request up?](slow-requests.md)
 - [Smaller cells: a name's digits go as a number, and one event's value goes once](smaller-cells.md)
+- [How should a large job start while its input flows?](starting-under-load.md)
 - [A load writes the first chapter of each table's history](tables-in-a-move.md)
 - [A long window stays on time when its merger is cold, or dies](taking-over-a-long-window.md)
 - [Removing the tap](tap-removed.md)

@@ -3,6 +3,7 @@
 `scripts/journal-index` writes this page.
 
 - [The runs on 904 machines](904-machines.md)
+- [What does a broker's death cost, and how much of that is Kafka's?](a-dead-broker.md)
 - [A run of the suite on a host that stalled](a-suite-on-a-stalling-host.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [How soon is a job on time again after a slowdown?](after-a-slowdown.md)
@@ -13,16 +14,19 @@
 - [What the fixes since 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [Earlier benchmark runs](earlier-benchmarks.md)
 - [What each fault cost](fault-costs.md)
+- [What breaks at the limits?](faults-and-many-nodes.md)
 - [The first whole runs of the suite on format 6](first-runs-of-format-6.md)
 - [The first runs of the rebuilt reader, merger and close](first-runs-of-the-new-path.md)
 - [The large load at full size, once small skips are gone](full-size-after-the-tail.md)
 - [The large load at full size, on the rebuilt path](full-size-on-the-new-path.md)
 - [The large load at full size, with smaller partials](full-size-with-smaller-partials.md)
 - [Kestrel's whole burst](full-size.md)
+- [What did independent tests find at the limits?](independent-tests-at-the-limits.md)
 - [What did independent tests find in 0.3.0, and in its fixes?](independent-tests-of-0-3-0-and-its-fixes.md)
 - [Several sources and followed tables, attacked](inputs-attacked.md)
 - [The large load](large-load.md)
 - [The last runs of the round of fixes](last-runs.md)
+- [A day's backlog, long names, and nodes that come and go](long-outages-and-long-runs.md)
 - [Long totals under load, and the answers that were not right](long-totals-under-load.md)
 - [The Yahoo job and an access log, measured](other-jobs-measured.md)
 - [The check of promises at `0566e733`, with all 41 scenarios](promises-check-of-all-scenarios.md)
@@ -36,6 +40,7 @@
 - [A review of the tests that changed with the work on faults at peak](review-of-tests-for-faults-at-peak.md)
 - [A review of the tests that changed after `cf026fb1`](review-of-tests-for-format-6.md)
 - [A review of the tests that changed with the faster close](review-of-tests-for-the-faster-close.md)
+- [A review of the tests that changed with the fixes at the limits](review-of-tests-for-the-limits.md)
 - [A review of the tests that changed with the new main path](review-of-tests-for-the-new-path.md)
 - [A second reading of the tests that changed after `23395602e`](review-of-the-last-changed-tests.md)
 - [Scaling out on separate machines](scale.md)

@@ -13,7 +13,7 @@ Each figure is from one run, on shared hosts and a tunnelled network. The five r
 | 24 readers | 8.0 to 10.5 s | 1.7 to 4.4 s, and three of four late | **Missed** |
 | Low priority, 8M events/s | Falls behind in silence | Falls behind, and says so | Met in part: see the fourth run |
 
-Those are times of the last commit. **The third run's clients were stopped before they printed,** so it has no time for parsing, which added 0.2 to 0.4 s in other runs. With that, its windows of 12 readers would be at the deadline or just past it.
+Small fixes followed these runs, so none ran on the very last build. Those are times of the last commit. **The third run's clients were stopped before they printed,** so it has no time for parsing, which added 0.2 to 0.4 s in other runs. With that, its windows of 12 readers would be at the deadline or just past it.
 
 ## The first run (`d2e01027d`, 67 core-hours)
 
@@ -49,7 +49,7 @@ The nodes started 3 s into a calm load of 8M events/s. Bursts reached 33 to 37M.
 | 12, a burst | 1.7, 1.8, 1.7, 1.8 | 34 to 39% | 22 to 27% |
 
 The burst with no fault was exact and committed in time throughout. It is one burst, with no gateways and no client's time, so it does not show that the main target is met.
-With 24 readers, the two late exact windows were two shards' of one merger, whose host took 1.5 of its 2 cores. The first to skip was late in most shards.
+With 24 readers, the two late exact windows were two shards' of one merger, whose host took 1.5 of its 2 cores. The first to skip was late in most shards, which waited until 1.2 s for a second reading. That wait has since been shortened, and was not run again.
 
 Times are ms after the window's end, when half, 90% and all were done. The limits are [as before](full-size-with-smaller-partials.md#where-the-time-goes). Cores are Weir computing, Weir in the kernel, other work and the host's take, of 4, in the zone's window.
 
@@ -69,7 +69,7 @@ Are a thousand nodes whole and on time, now that starved readers give up their p
 Those two windows were parsed after 2.6 and 2.5 s, and the other eleven by 1.4 s. None missed input. Three could not be compared with the truth, since a send had failed.
 
 **Low priority.** Pacing was parsed by 1.5 s in all seven windows. The node warned after 40 s that the query was losing ground, in its log and in the status topic.
-`weir check` printed its limit of 400,000 groups, and then **ran out of memory** on its sample of 1,200 partitions. `weir status` printed nothing in the 15 s that it was given, on the same machine. `unique` was not run.
+`weir check` printed its limit of 400,000 groups, and then **ran out of memory** on its sample of 1,200 partitions, which is since fixed and was tried on one broker. `weir status` printed nothing in the 15 s that it was given, on the same machine. `unique` was not run.
 
 **The thousand was lost to a fault of ours.** The earlier topics were still there, and the input's 15 brokers died of a full disk. That cost about 55 core-hours, and showed two things:
 

@@ -22,3 +22,5 @@ The first did not judge P14, P20, P25, P28 to P30, streams or composed windows, 
 - A save seems not to warn of rollups that it could not read (`RollupFile.add`).
 - After a move, a refused bill said "up to 700" late events for 500, and advised the `--from` that had been given.
 - A gateway's resident memory reached 1.2 GB with a heap of 30 MB, probably in mapped files.
+- **These could be wrong answers.** If a key has moved between partitions and its later record has expired, a reread after a cut-back may bring back its older value (`isReplacedUnread`).
+  And [`MovedFields`](../bugs/jobs/versions-that-read-otherwise.md) may miss a switch to another declared time, a rename with a new type, or a moved time with narrower limits or other rows in its `WHERE`.
