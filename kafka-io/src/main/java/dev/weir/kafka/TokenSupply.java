@@ -27,6 +27,12 @@ final class TokenSupply {
 
   private static final int LIVES_PER_MARGIN = 20;
 
+  /**
+   * A connection signs in again after 85% of what its token has left. A broker fails it for good if
+   * that is within a second of the last time.
+   */
+  private static final long SHORTEST_MARGIN_MS = 1500;
+
   /** The statuses of RFC 6749, 5.2. A proxy whose provider is gone may say 404 instead. */
   private static final Pattern OWN_REFUSAL = Pattern.compile("response code 40[013] ");
 
@@ -42,10 +48,9 @@ final class TokenSupply {
   /** If it seems to have expired already, this machine's clock is wrong, and brokers must judge. */
   synchronized void received(long expiresAtMs) {
     long lifeMs = expiresAtMs - clock.millis();
-    usableUntilMs =
-        lifeMs <= 0
-            ? Long.MAX_VALUE
-            : expiresAtMs - Math.min(LONGEST_MARGIN_MS, lifeMs / LIVES_PER_MARGIN);
+    long marginMs =
+        Math.max(SHORTEST_MARGIN_MS, Math.min(LONGEST_MARGIN_MS, lifeMs / LIVES_PER_MARGIN));
+    usableUntilMs = lifeMs <= 0 ? Long.MAX_VALUE : expiresAtMs - marginMs;
     hasHadToken = true;
     isRefused = false;
   }

@@ -27,6 +27,15 @@ class TokenSupplyTest {
   }
 
   @Test
+  void aShortTokenIsWithheldBeforeAConnectionWouldRenewItTwiceInASecond() {
+    supply.received(nowMs + 6000);
+    nowMs += 4400;
+    assertThat(supply.state()).isEqualTo(USABLE);
+    nowMs += 400;
+    assertThat(supply.state()).isEqualTo(AWAITED);
+  }
+
+  @Test
   void brokersJudgeATokenThatHadExpiredByThisClockWhenItCame() {
     supply.received(nowMs - 1);
     assertThat(supply.state()).isEqualTo(USABLE);
